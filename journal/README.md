@@ -230,6 +230,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Each test has its own share of the processor](tests-own-share.md)
 - [Set-ups without clocks](set-ups-without-clocks.md)
 - [The last diffs of a final result](last-diffs.md)
+- [The bodies of loops, conditions and subroutines](bodies.md)
 
 ## Bugs
 

@@ -1,13 +1,14 @@
 """Carries a compiler's circuit to the program and back, as OpenQASM 3.
 
 Gates go by name. Any other operation stays here, and is sent as a `delay` on its wires whose length
-is its number, so that nothing crosses it and the very same object comes back. The delay shares
-a `box` with a `cx` on each pair that the operation couples. If qubits are to be placed, it follows
-a boxed `x` on each that it has a gate on, since a delay alone only waits. Classical wires are
-sent as spare qubits, or with a free layout as bits in a condition, since they need no site.
-Parameters go as inputs called `s0`, `s1`, and so on. The delay for a measurement or a reset follows
-a real one, by which the program orders measurements and finds syndrome extraction. It takes what
-is in a `box` to have gates of its own, so each of these is boxed if its operation has gates.
+is its number, so that nothing crosses it and the very same object comes back. The delay shares a
+`box` with a `cx` on each pair that the operation couples, and so keeps those as they are. If qubits
+are to be placed, it follows a boxed `x` on each that it has a gate on, since a delay alone only
+waits. Classical wires are sent as spare qubits, or with a free layout as bits in a condition, since
+they need no site. Parameters go as inputs called `s0`, `s1`, and so on. The delay for a measurement
+or a reset follows a real one, by which the program orders measurements and finds syndrome
+extraction. It takes what is in a `box` to have gates of its own, so each of these is boxed if its
+operation has gates.
 
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
 wires and line is converted once, in both directions, and the rest are looked up.
@@ -27,11 +28,11 @@ from functools import cache, lru_cache
 from itertools import chain, permutations
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
-from regraft._api import Options, check_names, optimize_listed, verify
+from regraft._api import Options, check_names, optimize_listed, verify, verify_batch
 from regraft._program import RegraftError, StrPath, delete_job
-from regraft._results import CircuitReport, Layout
+from regraft._results import CircuitReport, Layout, Verification
 from regraft._zeros import zero_list
 
 Angle = Any
@@ -99,9 +100,9 @@ def names_a_library(options: Options) -> bool:
 
 
 def _optimize_once(
-    source: Path, out: Path, options: Options, *, is_turned_later: bool
-) -> CircuitReport:
-    """Optimises a pass's circuit. Its job on a cluster is of no use afterwards, and is deleted."""
+    source: Path, out: Path, options: Options, *, is_turned_later: bool = False
+) -> tuple[CircuitReport, ...]:
+    """Optimises a pass's input. Its job on a cluster is of no use afterwards, and is deleted."""
     cluster, listed = options.get("cluster"), source.with_name("job")
     try:
         job_list = None if cluster is None else listed
@@ -110,8 +111,42 @@ def _optimize_once(
         if cluster is not None and listed.exists():
             for job in listed.read_text(encoding="utf-8").split():
                 _delete_or_warn(job, cluster)
-    (circuit,) = report.circuits
-    return circuit
+    return report.circuits
+
+
+class Proved(NamedTuple):
+    """The report of a result whose proof holds, and what to add to the result's global phase."""
+
+    report: CircuitReport
+    phase: str
+
+
+@contextmanager
+def proved_together(texts: Iterable[str], options: PassOptions) -> Iterator[dict[str, Proved]]:
+    """Optimises the `Exchange.text` of some circuits as one batch, and gives the outcome by text.
+    The files last as long as the context. No qubit may move."""
+    own, names = _for_the_program(options), dict[str, str]()
+    with _work_folder(options.get("proofs")) as folder:
+        sources, out = Path(folder, "blocks"), Path(folder, "out")
+        sources.mkdir()
+        for number, text in enumerate(dict.fromkeys(texts)):
+            names[text] = f"{number}.qasm"
+            (sources / names[text]).write_text(text, encoding="utf-8")
+        reports = {it.name: it for it in _optimize_once(sources, out, own)}
+        verdicts = verify_batch(
+            sources,
+            out,
+            rules=own.get("rules"),
+            coupling=own.get("coupling"),
+            threads=own.get("threads"),
+        )
+        yield {text: Proved(reports[it], _phase_of(verdicts[it])) for text, it in names.items()}
+
+
+def _phase_of(verdict: Verification) -> str:
+    if verdict.global_phase is None:
+        raise RegraftError("the global phase of the result is not known")
+    return verdict.global_phase
 
 
 def _delete_or_warn(job: str, cluster: StrPath) -> None:
@@ -228,7 +263,8 @@ class Exchange(Generic[Operation]):
         inside = "".join(dict.fromkeys(f" cx{self.operands(pair).rstrip()}" for pair in pairs))
         acted_on = dict.fromkeys(acted_on)
         is_boxed = head or inside or acted_on
-        line = f"{head or 'box'} {{ {line}{inside} }}\n" if is_boxed else f"{line}\n"
+        line = f"box {{ {line}{inside} }}" if is_boxed else line
+        line = f"{head} {line}\n" if head else f"{line}\n"
         marked = acted_on if self.has_map and self._is_free else ()
         return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in marked) + line
 
@@ -263,8 +299,8 @@ class Exchange(Generic[Operation]):
         with _work_folder(options.get("proofs")) as folder, ThreadPoolExecutor(1) as checker:
             source = Path(folder, "circuit.qasm")
             with collector_paused():
-                source.write_text(self._text(lines), encoding="utf-8")
-            report = _optimize_once(
+                source.write_text(self.text(lines), encoding="utf-8")
+            (report,) = _optimize_once(
                 source,
                 Path(folder, "out"),
                 _for_the_program(options),
@@ -283,11 +319,8 @@ class Exchange(Generic[Operation]):
                 zero=options.get("zero"),
                 threads=options.get("threads"),
             )
-            with collector_paused():
-                result = builder.circuit(self._read(report, builder), report.layout)
-            if (phase := verdict.result().global_phase) is None:
-                raise RegraftError("the global phase of the result is not known")
-            return result, self._linear(phase), report
+            result = self.result(report, builder)
+            return result, self.read_sum(_phase_of(verdict.result())), report
 
     def _as_it_is(
         self, layout: Layout | None, builder: Builder[Gate, Operation, Result]
@@ -299,7 +332,17 @@ class Exchange(Generic[Operation]):
         sites = {old: qubits[new] for old, new in zip(self._qubits, layout.initial, strict=False)}
         return builder.circuit((builder.move(it, sites) for it in builder.own()), layout)
 
-    def _text(self, lines: Iterable[str]) -> str:
+    def revise(self, revised: Callable[[Operation], Operation]) -> None:
+        """Shows `revised` the kept operations in their order. A result has what it returns."""
+        self._kept = [*map(revised, self._kept)]
+
+    def result(self, report: CircuitReport, builder: Builder[Gate, Operation, Result]) -> Result:
+        """The circuit that the program has made of its `text`, but for the global phase."""
+        with collector_paused():
+            return builder.circuit(self._read(report, builder), report.layout)
+
+    def text(self, lines: Iterable[str]) -> str:
+        """The file that has these `lines`."""
         # The lines come first, since making them names the symbols and the spare wires.
         body = "".join(lines)
         inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
@@ -318,7 +361,7 @@ class Exchange(Generic[Operation]):
             name, _, angle = text.partition("(")
             if not angle:
                 return [builder.gate(name, [])]
-            return [builder.gate(name, [it]) for it in builder.angles(self._linear(angle[:-1]))]
+            return [builder.gate(name, [it]) for it in builder.angles(self.read_sum(angle[:-1]))]
 
         @cache
         def qubits(text: str) -> tuple[Hashable, ...]:
@@ -341,7 +384,7 @@ class Exchange(Generic[Operation]):
         lines = (line for line in statements.splitlines() if not line.startswith(_STAND_INS))
         return chain.from_iterable(map(operations, lines))
 
-    def _linear(self, text: str) -> Linear:
+    def read_sum(self, text: str) -> Linear:
         """A sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
         if _DECIMAL.fullmatch(text):
             return float(text) / math.pi if self._in_half_turns else float(text), []

@@ -15,10 +15,13 @@ class Counts:
     gates: int
     two_qubit_depth: int | None = field(default=None, compare=False)
     """The most two-qubit gates on any path. Only a report has it."""
+    two_qubit_executed: int | None = field(default=None, compare=False)
+    """The two-qubit gates of one run, with loops and conditioned gates. Only a report has it."""
 
     @classmethod
     def from_json(cls, counts: Json) -> Self:
-        return cls(counts["two_qubit"], counts["gates"], counts.get("two_qubit_depth"))
+        others = map(counts.get, ("two_qubit_depth", "two_qubit_executed"))
+        return cls(counts["two_qubit"], counts["gates"], *others)
 
 
 @dataclass(frozen=True)

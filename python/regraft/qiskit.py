@@ -1,5 +1,6 @@
 """A transpiler pass for Qiskit."""
 
+import warnings
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
@@ -8,13 +9,11 @@ from typing import Any, Literal, Unpack
 
 from qiskit.circuit import (
     CircuitInstruction,
-    Gate,
     ParameterExpression,
     QuantumCircuit,
     Qubit,
 )
-from qiskit.circuit.library import get_standard_gate_name_mapping
-from qiskit.converters import circuit_to_dag
+from qiskit.converters import circuit_to_dag, dag_to_circuit
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
 from qiskit.passmanager import PassManagerState
 from qiskit.transpiler import (
@@ -31,23 +30,17 @@ from qiskit.transpiler.preset_passmanagers.plugin import (
 )
 
 from regraft._api import CircuitsFailedError, listed_pairs
-from regraft._exchange import (
-    Angle,
-    Builder,
-    Exchange,
-    PassOptions,
-    has_map,
-    names_a_library,
-    pass_options,
-)
+from regraft._exchange import Exchange, PassOptions, has_map, names_a_library, pass_options
 from regraft._program import RegraftError
-from regraft._qiskit_angles import angles
+from regraft._qiskit_blocks import tally, with_optimized_blocks
+from regraft._qiskit_builder import builder_for, move, rebuild, steps_of
 from regraft._qiskit_errors import onto_better_qubits, success, with_errors
 from regraft._qiskit_fit import Fitter, OffTargetError
 from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_lines import lines_of
 from regraft._qiskit_open import opened
 from regraft._qiskit_phase import add_phase
+from regraft._qiskit_stage import objection, own_stage
 from regraft._qiskit_target import attempts, check_fit, is_placed, library, off_dead_qubits
 from regraft._results import CircuitReport
 from regraft._zeros import zero_on_wires
@@ -55,15 +48,15 @@ from regraft._zeros import zero_on_wires
 __all__ = ["RegraftPass", "RegraftPlugin"]
 
 _LAYOUT_KEYS = ("layout", "final_layout", "original_qubit_indices", "num_input_qubits")
-_STANDARD = get_standard_gate_name_mapping()
 
 
 class RegraftPass(TransformationPass):  # type: ignore[misc]
     """Cuts the two-qubit gates of a circuit, and checks the proof that it is still the same.
 
     Standard gates come back in the gates of the rule library, which by default are the device's if
-    the circuit is in those. A circuit that would get worse comes back as it is. Every other
-    operation stays. Registers, layout, unbound parameters and the global phase are kept.
+    the circuit is in those. A circuit that would get worse comes back as it is. The blocks
+    of control flow get a second search, and every other operation stays. Registers, layout, unbound
+    parameters and the global phase are kept.
 
     The options are those of `regraft.optimize`, but `time` is 10 seconds unless given, and a
     circuit that has a layout counts as routed, so by default it stays on the pairs that it uses.
@@ -144,7 +137,7 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
     ) -> QuantumCircuit | None:
         """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
         left as it is."""
-        options = self._options.copy()
+        options, nodes = self._options.copy(), list(nodes)
         if zero := options.get("zero"):
             options["zero"] = zero_on_wires(
                 zero,
@@ -158,15 +151,55 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
                 options["coupling"] = "input"
             result, report = _optimized(dag, nodes, options)
         else:
-            circuit = _rebuild(blank_like(dag, None), _steps(nodes))
+            circuit = rebuild(blank_like(dag, None), steps_of(nodes))
             result, report = _for_target(circuit, self._target, options)
             if options.get("layout") == "free" and "coupling" not in options:
                 result, report = _with_lower_error(result, self._target, report)
+        if dag.control_flow_op_nodes():
+            given = rebuild(blank_like(dag, None), steps_of(nodes))
+            result, report = _in_blocks((given, result, report), self._target, options)
+        if self._target is not None:
             report = replace(report, estimated_success=success(self._target, result))
         properties["regraft"] = report
         if result is not None and report.layout is not None:
             record(report.layout, dag, result.qubits, properties)
         return result
+
+
+class _Stage(RegraftPass):
+    """The pass in place of the stage `theirs`. Where that does better, the pass starts again from
+    its result."""
+
+    def __init__(
+        self, theirs: PassManager | None, target: Target | None, **options: Unpack[PassOptions]
+    ) -> None:
+        super().__init__(target, **options)
+        self._theirs = theirs
+
+    def run(self, dag: DAGCircuit) -> DAGCircuit:
+        circuit = dag_to_circuit(dag)
+        ours, properties = self._from(circuit)
+        theirs = ours if self._theirs is None else self._theirs.run(circuit)
+        if _has_more(ours, theirs) and (cause := objection(circuit, properties["regraft"])):
+            message = f"Qiskit's own stage leaves fewer two-qubit gates, but {cause}"
+            warnings.warn(message, RuntimeWarning, stacklevel=1)
+        elif _has_more(ours, theirs):
+            ours, properties = self._from(theirs)
+            if _has_more(ours, theirs):
+                report = properties["regraft"]
+                report = replace(report, after=report.before, unchanged="more_two_qubit_gates")
+                ours, properties = theirs, PropertySet(regraft=replace(report, layout=None))
+        self.property_set.update(properties)
+        return circuit_to_dag(ours, copy_operations=False)
+
+    def _from(self, circuit: QuantumCircuit) -> tuple[QuantumCircuit, PropertySet]:
+        dag, properties = circuit_to_dag(circuit), PropertySet(self.property_set)
+        result = self._optimize(dag, dag.op_nodes(), properties)
+        return circuit if result is None else result, properties
+
+
+def _has_more(circuit: QuantumCircuit, other: QuantumCircuit) -> bool:
+    return any(a > b for a, b in zip(tally(circuit), tally(other), strict=True))
 
 
 class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
@@ -179,16 +212,17 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         is_free = config.initial_layout is None and config.coupling_map is not None
         layout: Literal["keep", "free"] = "free" if is_free else "keep"
         options = PassOptions(layout=layout, seed=config.seed_transpiler)
+        theirs = own_stage(config, optimization_level)
         # Without a basis, the transpiler's target is empty, and so has no pairs either.
         if not config.target:
             pairs = "auto" if config.coupling_map is None else config.coupling_map.get_edges()
             options["coupling"] = pairs
-            return PassManager([RegraftPass(**options)])
+            return PassManager([_Stage(theirs, None, **options)])
         if library(config.target):
-            return PassManager([RegraftPass(config.target, **options)])
+            return PassManager([_Stage(theirs, config.target, **options)])
         options["rules"] = "auto"
         merge = Optimize1qGatesDecomposition(target=config.target)
-        return PassManager([RegraftPass(config.target, **options), merge])
+        return PassManager([_Stage(theirs, config.target, **options), merge])
 
 
 def _registers(dag: DAGCircuit, properties: PropertySet) -> dict[str, list[int]]:
@@ -211,15 +245,7 @@ def _optimized(
     exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
     parameters: set[ParameterExpression] = set()
     nodes = list(nodes)
-    builder = Builder(
-        angles,
-        _make_gate,
-        CircuitInstruction,
-        _move,
-        lambda layout: blank_like(dag, layout).qubits,
-        lambda instructions, layout: _rebuild(blank_like(dag, layout), instructions),
-        lambda: _steps(nodes),
-    )
+    builder = builder_for(dag, nodes)
     directions = listed_pairs(options.get("coupling")) if has_target else None
     lines = lines_of(dag, nodes, exchange, parameters, directions, aside)
     result, phase, report = exchange.run(lines, builder, is_turned_later=has_target)
@@ -229,6 +255,30 @@ def _optimized(
             result, phase, parameters, may_use_p=may_use_p, may_use_phase_gates=not has_target
         )
     return result, report
+
+
+def _in_blocks(
+    outcome: tuple[QuantumCircuit, QuantumCircuit | None, CircuitReport],
+    target: Target | None,
+    options: PassOptions,
+) -> tuple[QuantumCircuit | None, CircuitReport]:
+    """Takes a circuit, its result so far and the report, and optimises the blocks of that."""
+    given, result, report = outcome
+    start = given if result is None else result
+    own = options if target is None else PassOptions(rules=library(target)) | options
+    if found := with_optimized_blocks(start, own, report, has_target=target is not None):
+        with suppress(OffTargetError):
+            better = found[0]
+            if target is not None:
+                better = Fitter(target, listed_pairs(options.get("coupling"))).fitted(better)
+            if not _has_more(better, start):
+                result, report = better, found[1]
+    before, after = (tally(it).executed for it in (given, given if result is None else result))
+    return result, replace(
+        report,
+        before=replace(report.before, two_qubit_executed=before),
+        after=replace(report.after, two_qubit_executed=after),
+    )
 
 
 def _for_target(
@@ -318,30 +368,5 @@ def _moved_to(
     layout = moved(report.layout, places)
     blank = blank_like(circuit_to_dag(circuit.copy_empty_like()), layout)
     sites = {old: blank.qubits[places[n]] for n, old in enumerate(circuit.qubits)}
-    steps = (_move(step, sites) for step in circuit.data)
-    return _rebuild(blank, steps), replace(report, layout=layout)
-
-
-def _steps(nodes: Iterable[DAGOpNode]) -> Iterable[CircuitInstruction]:
-    return (CircuitInstruction(node.op, node.qargs, node.cargs) for node in nodes)
-
-
-def _move(step: CircuitInstruction, sites: dict[Qubit, Qubit]) -> CircuitInstruction:
-    return step.replace(qubits=[sites[qubit] for qubit in step.qubits])
-
-
-def _make_gate(name: str, angles: list[Angle]) -> Gate:
-    gate = _STANDARD[name]
-    return gate.base_class(*angles) if angles else gate
-
-
-def _rebuild(
-    circuit: QuantumCircuit,
-    instructions: Iterable[CircuitInstruction],
-) -> QuantumCircuit:
-    """Fills the empty `circuit` with `instructions`."""
-    # Despite its name, `_append` is Qiskit's documented way to skip the checks of `append`.
-    append = circuit._append
-    for instruction in instructions:
-        append(instruction)
-    return circuit
+    steps = (move(step, sites) for step in circuit.data)
+    return rebuild(blank, steps), replace(report, layout=layout)

@@ -14,7 +14,7 @@ use regraft_files::Staged;
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{Baseline, Figures, Original, stage_checked};
 use regraft_qasm::{
-    Basis, Program, QasmError, read_qasm_with_phase, read_sliced, read_with_vocabulary,
+    Basis, Program, QasmError, read_qasm_as_in, read_sliced_as_in, read_with_vocabulary,
 };
 use regraft_report::Counts;
 use regraft_rules::Library;
@@ -55,9 +55,14 @@ pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
     bytes.with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// A `text` of any size in these `gates`, and its phase.
-pub(crate) fn read_program(text: &[u8], gates: &Basis) -> Result<(Sliced, Angle), QasmError> {
-    read_sliced(text, gates, MAX_WHOLE_GATES).map(|it| (it.program, it.phase))
+/// A `text` of any size in these `gates`, and its phase. It has bodies only if `original` has.
+pub(crate) fn read_program(
+    text: &[u8],
+    gates: &Basis,
+    original: &Original,
+) -> Result<(Sliced, Angle), QasmError> {
+    read_sliced_as_in(text, gates, MAX_WHOLE_GATES, original.frame.era())
+        .map(|it| (it.program, it.phase))
 }
 
 /// The least that the circuit of an earlier pair may be said to cost, if it can be read.
@@ -71,7 +76,11 @@ pub(crate) fn least_cost(original: &Original, [circuit, proof]: [&Path; 2]) -> O
 
 fn read_result(original: &Original, circuit: &Path) -> Option<Sliced> {
     let gates = original.checker.library().result_gates();
-    Some(read_program(&bytes_of(circuit).ok()?, gates).ok()?.0)
+    Some(
+        read_program(&bytes_of(circuit).ok()?, gates, original)
+            .ok()?
+            .0,
+    )
 }
 
 /// Whether a `result` may have in gates some calls that this run keeps as fences.
@@ -127,7 +136,7 @@ pub(crate) fn examine(
 ) -> anyhow::Result<Earlier> {
     let (text, file, mut result) = (bytes_of(circuit)?, bytes_of(proof)?, None);
     let read_output = |gates: &Basis| {
-        let output = read_program(&text, gates)?;
+        let output = read_program(&text, gates, original)?;
         claimed.get_or_init(|| least_cost_of(&output.0, original, proof));
         result = Some(output.0.clone());
         Ok(output)
@@ -148,7 +157,9 @@ pub(crate) fn examine(
     };
     let verdict = judge(&library_of(original), &file, read_input, read_output);
     let gates = original.checker.library().result_gates();
-    let after = result.as_ref().map(|it| Counts::of(&it.circuit, gates));
+    let after = result
+        .as_ref()
+        .map(|it| Counts::of(&it.circuit, gates, &it.frame));
     let mut route = None;
     if let (Ok(Ok(accepted)), Some((result, counts))) = (&verdict, result.as_ref().zip(after)) {
         if accepted.verified.layout.is_some()
@@ -370,7 +381,7 @@ fn uses_other_qubits(result: &Program<impl Gates>, original: &Original) -> bool 
 pub(crate) fn reworded(original: &Original, [path, proof]: [&Path; 2]) -> anyhow::Result<Staged> {
     ensure!(!original.is_huge(), "it is too large");
     let (library, text) = (original.checker.library(), bytes_of(path)?);
-    let (result, _) = read_qasm_with_phase(&text, library.result_gates())?;
+    let (result, _) = read_qasm_as_in(&text, library.result_gates(), original.frame.era())?;
     let placed = (original.is_layout_free).then(|| as_placed_by(original, proof));
     let placed = placed.transpose()?.flatten();
     let mut file = Staged::new(path);
@@ -425,14 +436,14 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
         return Ok(program);
     }
     if let Some(text) = original.text() {
-        return Ok(read_program(&text?, lowering.gate_set())?.0);
+        return Ok(read_program(&text?, lowering.gate_set(), original)?.0);
     }
     let path = path.filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
     let text = bytes_of(path)?;
-    let read = |gates| read_program(&text, gates).map(|it| it.0);
+    let read = |gates| read_program(&text, gates, original).map(|it| it.0);
     let is_same = read(own.gate_set()).is_ok_and(|it| {
-        it.frame == program.frame && root_id(&it.circuit, own.id()) == original.root_id()
+        program.frame.matches(&it.frame) && root_id(&it.circuit, own.id()) == original.root_id()
     });
     ensure!(is_same, "{} has changed", path.display());
     read(lowering.gate_set()).map_err(|error| anyhow!("{}: {error}", path.display()))

@@ -54,7 +54,7 @@ outlines! {
         layout: Layout, zeros: Zeros, stages: HashMap<String, Stage>
     }
     Written { gates two_qubit wider }
-    Counts { two_qubit gates depth two_qubit_depth t other_rotations }
+    Counts { two_qubit two_qubit_executed gates depth two_qubit_depth t other_rotations }
     Diffs { proposed duplicate saved merged folded reused chosen }
     Layout { initial r#final two_qubit }
     Zeros { assumed two_qubit }

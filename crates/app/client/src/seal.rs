@@ -23,7 +23,7 @@ const ATTRIBUTE: &str = "user.regraft.result.1";
 /// other numbers, as that of an earlier release has, is verified again.
 const VOUCHER: &str = "user.regraft.checked.1";
 
-type Numbers = ([i64; 2], NonClifford, [u64; 3], [u64; 4]);
+type Numbers = ([i64; 2], NonClifford, ([u64; 3], Option<u64>), [u64; 4]);
 
 /// The BLAKE3 hash of a file.
 pub(crate) fn hash(file: &Path) -> io::Result<blake3::Hash> {
@@ -88,7 +88,10 @@ pub(crate) fn vouch(original: &Original, pair: [&Path; 2], figures: &Figures) ->
     let numbers: Numbers = (
         [after.two_qubit, after.gates],
         after.non_clifford,
-        [after.depth, after.two_qubit_depth, figures.new_qubit_pairs],
+        (
+            [after.depth, after.two_qubit_depth, figures.new_qubit_pairs],
+            after.two_qubit_executed,
+        ),
         [proof.bytes, proof.diffs, proof.rewrites, proof.steps],
     );
     let numbers = serde_json::to_vec(&numbers)?;
@@ -120,12 +123,14 @@ pub(crate) fn vouched(original: &Original, pair: [&Path; 2]) -> Option<Figures> 
     original.error_rates().is_none().then_some(())?;
     let (hash, numbers) = voucher(pair[1])?;
     (case(original, pair, &numbers).ok()? == hash).then_some(())?;
-    let ([two_qubit, gates], non_clifford, [depth, two_qubit_depth, new_qubit_pairs], proof): Numbers =
+    let ([two_qubit, gates], non_clifford, others, proof): Numbers =
         serde_json::from_slice(&numbers).ok()?;
+    let ([depth, two_qubit_depth, new_qubit_pairs], two_qubit_executed) = others;
     let [bytes, diffs, rewrites, steps] = proof;
     Some(Figures {
         after: Counts {
             two_qubit,
+            two_qubit_executed,
             gates,
             depth,
             two_qubit_depth,

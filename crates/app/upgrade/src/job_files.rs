@@ -139,8 +139,9 @@ impl Source {
         let read = read_with_vocabulary(&text, gates);
         let (mut program, vocabulary) = read.map_err(|error| anyhow!("{path}: {error}"))?;
         if program.circuit != *circuit {
-            let earlier = read_qasm_as_in(&text, gates, Era::Second).ok();
-            let earlier = earlier.filter(|(it, _)| it.circuit == *circuit);
+            let earlier = ([Era::Third, Era::Second].into_iter())
+                .filter_map(|era| read_qasm_as_in(&text, gates, era).ok())
+                .find(|(it, _)| it.circuit == *circuit);
             (program, _) = earlier.with_context(|| self.is_not_held())?;
         }
         Ok((text, program, vocabulary))

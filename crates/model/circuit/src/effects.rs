@@ -17,6 +17,23 @@ pub struct Effect {
     pub is_barrier: bool,
     /// Whether it has a block or calls a subroutine, and so may treat each of its qubits in another way.
     pub is_compound: bool,
+    /// The body that follows it, if one does. That has all gates on its wires, up to the statement that `ends` it.
+    pub begins: Option<BodyKind>,
+    /// Whether it follows a body.
+    pub ends: bool,
+    /// Whether it stands inside one.
+    pub is_in_a_body: bool,
+}
+
+/// When the gates of a body run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BodyKind {
+    /// Where they stand, if at all.
+    Once,
+    /// There, and perhaps again and again.
+    Loop,
+    /// At each call, on the qubits of that.
+    Subroutine,
 }
 
 /// The [`Effect`] of each statement, by its number.

@@ -36,7 +36,7 @@ pub use coupling::{Coupling, CouplingError};
 pub use cut::{Cut, Labels, Miscut, Ports};
 pub use dense_wires::DenseWires;
 pub use directions::Directions;
-pub use effects::{Effect, Effects};
+pub use effects::{BodyKind, Effect, Effects};
 pub use encoding::encode_in_pieces;
 pub use error_rates::ErrorRates;
 pub use extent::{Extent, Meter};

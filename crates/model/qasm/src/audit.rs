@@ -8,12 +8,11 @@
 //! if (c) { cx a[1],b; delay[2s] s; }      "if (c) { cx" [1] [2]    "; delay[2s]" [3, 4]    "; }"
 //! ```
 
-use regraft_circuit::fence::statement_number;
-use regraft_circuit::{Gate, Kind};
-use rustc_hash::FxHashMap;
+use regraft_circuit::Gate;
 
 use crate::frame::{Frame, Program};
 use crate::keywords::{begins_a_declaration, is_built_in};
+use crate::ladders::Ladders;
 use crate::lexer::{Cursor, Token};
 use crate::registers::{CLASSICAL, Holds, Registers};
 use crate::version::Version;
@@ -153,31 +152,6 @@ impl Pieces {
         named.dedup();
         let may_be_wider = self.may_have_namesakes || fence.len() == qubits as usize;
         named == fence || may_be_wider && named.iter().all(|it| fence.binary_search(it).is_ok())
-    }
-}
-
-/// Follows the ladders of a circuit's fences, gate by gate.
-#[derive(Default)]
-struct Ladders {
-    /// For each wire that a ladder has gone down to, the one above it.
-    above: FxHashMap<u32, u32>,
-}
-
-impl Ladders {
-    /// At an apex, the number of its statement and the wires of its fence, rising.
-    fn step(&mut self, gate: &Gate) -> Option<(usize, Vec<u32>)> {
-        (gate.op.kind == Kind::FENCE).then_some(())?;
-        let Some(number) = statement_number(&gate.op) else {
-            if self.above.remove(&gate.wires[1]).is_none() {
-                self.above.insert(gate.wires[1], gate.wires[0]);
-            }
-            return None;
-        };
-        let climb = std::iter::successors(Some(gate.wires[0]), |it| self.above.get(it).copied());
-        let mut wires = Vec::from_iter(climb);
-        wires.reverse();
-        wires.extend(&gate.wires()[1..]);
-        Some((number, wires))
     }
 }
 

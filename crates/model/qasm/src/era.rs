@@ -19,6 +19,9 @@ pub enum Era {
     /// - Qibo's `cu3` is lowered.
     /// - All constants and bits are declared at the top.
     Second,
+    /// Up to 0.4.0: no block is a body, so each statement that has blocks is one fence. A file is still read so if
+    /// its qubits are to be moved.
+    Third,
     /// This release.
     #[default]
     Current,

@@ -3,22 +3,24 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use regraft_circuit::fence::{apex, statement_number};
+use regraft_circuit::fence::{apex, statement_at, statement_number};
 use regraft_circuit::limits::MAX_GATES;
 use regraft_circuit::{Gate, Kind, NO_WIRE, Op, Slice};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::body::INDENT;
 use crate::definition::{Definition, Wording};
 use crate::limits::MAX_PHASES;
 use crate::pair_finder::PairFinder;
 use crate::registers::{CLASSICAL, Operand, VARIABLES};
+use crate::runs::Runs;
 use crate::statement::Statement;
 use crate::template::LowerError;
 use crate::words::words;
 
 /// Whether the kept statement `text` is a barrier.
 pub(crate) fn is_barrier(text: &str) -> bool {
-    text.starts_with("barrier") && words(text).next() == Some("barrier")
+    text.trim_start().starts_with("barrier") && words(text).next() == Some("barrier")
 }
 
 /// The distinct statements kept so far, and the gates that they name.
@@ -40,6 +42,11 @@ pub(crate) struct Fences {
     pub pairs: PairFinder,
     /// Whether any statement is on the wire of the classical variables.
     pub has_variables: bool,
+    /// How many wires follow that one.
+    pub formals: u32,
+    /// Whether the next statements are inside a body.
+    pub is_in_a_body: bool,
+    pub runs: Runs,
 }
 
 impl Fences {
@@ -57,6 +64,10 @@ impl Fences {
             self.named_by_phases.extend(statement.gates);
             return Ok(());
         }
+        self.runs.add_kept(statement.two_qubit);
+        if self.is_in_a_body {
+            statement.prepend(INDENT);
+        }
         let operands = statement.operands.len();
         let wires = distinct_wires(std::mem::take(&mut statement.operands));
         let Some(&first) = wires.first() else {
@@ -65,7 +76,7 @@ impl Fences {
         if gates.len() + 2 * wires.len() > MAX_GATES {
             return Err(LowerError::TooManyGates(MAX_GATES));
         }
-        self.has_variables |= wires.last() == Some(&VARIABLES);
+        self.has_variables |= wires.binary_search(&VARIABLES).is_ok();
         let next = self.numbers.len();
         let (text, own_text) = match statement.standard_text() {
             Some(text) => (text, Some(statement.text)),
@@ -127,7 +138,7 @@ impl Fences {
 
     /// Returns the statements, in their own wording and in the standard one, sorted by the latter.
     /// Renumbers the fences to match, so that numbers do not depend on the order of independent
-    /// statements. Puts the bits after the qubits, and the variables last.
+    /// statements. Puts the bits after the qubits, then the variables, and the qubits of subroutines last.
     pub fn finish(
         mut self,
         (packed, listed): (&mut [Slice], &mut [Gate]),
@@ -139,9 +150,10 @@ impl Fences {
         for (new, (_, old)) in statements.iter().enumerate() {
             renumbered[*old] = new;
         }
+        let has_formals = self.formals > 0;
         let renumber = |gates: &mut [Gate]| {
-            for gate in gates.iter_mut().filter(|gate| gate.op.kind == Kind::FENCE) {
-                if let Some(old) = statement_number(&gate.op) {
+            for gate in (gates.iter_mut()).filter(|it| has_formals || it.op.kind == Kind::FENCE) {
+                if let Some(old) = statement_at(&gate.op) {
                     gate.op = apex(renumbered[old]);
                 }
                 for wire in gate
@@ -149,12 +161,15 @@ impl Fences {
                     .iter_mut()
                     .filter(|wire| (CLASSICAL..NO_WIRE).contains(wire))
                 {
-                    *wire = (*wire - CLASSICAL).min(bits) + qubits;
+                    *wire = (*wire - CLASSICAL).min(bits) + qubits + wire.saturating_sub(VARIABLES);
                 }
             }
         };
         renumber(listed);
-        (packed.par_iter_mut().filter(|it| it.may_have_fences())).for_each(|slice| {
+        (packed
+            .par_iter_mut()
+            .filter(|it| has_formals || it.may_have_fences()))
+        .for_each(|slice| {
             let mut gates = slice.gates().into_owned();
             renumber(&mut gates);
             *slice = Slice::pack(&gates).remove(0);
@@ -169,7 +184,7 @@ impl Fences {
 }
 
 /// The wires of the operands, in order, each once.
-fn distinct_wires(operands: Vec<Operand>) -> Vec<u32> {
+pub(crate) fn distinct_wires(operands: Vec<Operand>) -> Vec<u32> {
     let mut ranges = Vec::new();
     let mut lists = FxHashSet::default();
     for operand in &operands {

@@ -1,5 +1,6 @@
 //! Everything in a file that is not a library gate.
 
+mod bodies;
 mod comparison;
 pub(crate) mod devices;
 mod effects;
@@ -12,6 +13,7 @@ mod undefined;
 use regraft_circuit::{Circuit, Cost, SlicedCircuit};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::bodies::Bodies;
 pub(crate) use self::undefined::Undefined;
 use crate::dialect::{Dialect, Preamble};
 use crate::pairs::Pairs;
@@ -22,7 +24,8 @@ use crate::version::Version;
 /// A file, read and lowered.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Program<G = Circuit> {
-    /// Library gates and fences. The qubits come first, in order of declaration, and then the bits.
+    /// Library gates and fences. The qubits come first, in order of declaration, and then the bits,
+    /// one wire for all variables, and the [qubits of subroutines](Frame::formal_wires).
     pub circuit: G,
     /// What is needed to write any equal circuit as a file like this one.
     pub frame: Frame,
@@ -57,6 +60,7 @@ pub struct Frame {
     pub(crate) written: WrittenCounts,
     pub(crate) manner: Manner,
     pub(crate) findings: Findings,
+    pub(crate) bodies: Bodies,
     pub(crate) undefined: Undefined,
 }
 
@@ -168,20 +172,19 @@ impl Frame {
 
     /// What the file calls `wire`, such as `q[3]`.
     pub fn wire_name(&self, wire: u32) -> Option<String> {
-        let (register, index) = self.wire(wire)?;
+        let (register, index) = self.wire(wire).or_else(|| {
+            let index = wire.checked_sub(self.formal_wires().start)?;
+            wire_among(self.bodies.formals.iter(), index)
+        })?;
         Some(register.wire_name(index).to_string())
     }
 
     /// The register that has `wire`, and its index there.
     pub(crate) fn wire(&self, wire: u32) -> Option<(&Register, u32)> {
-        let mut index = wire;
-        for register in self.holding(Holds::Qubits).chain(self.holding(Holds::Bits)) {
-            if index < register.size {
-                return Some((register, index));
-            }
-            index -= register.size;
-        }
-        None
+        wire_among(
+            self.holding(Holds::Qubits).chain(self.holding(Holds::Bits)),
+            wire,
+        )
     }
 
     /// The gates of the file before lowering.
@@ -198,6 +201,19 @@ impl Frame {
             .iter()
             .filter(move |register| register.holds == holds)
     }
+}
+
+fn wire_among<'a>(
+    registers: impl Iterator<Item = &'a Register>,
+    mut index: u32,
+) -> Option<(&'a Register, u32)> {
+    for register in registers {
+        if index < register.size {
+            return Some((register, index));
+        }
+        index -= register.size;
+    }
+    None
 }
 
 impl<G: Into<SlicedCircuit>> Program<G> {

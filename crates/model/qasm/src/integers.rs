@@ -14,8 +14,10 @@ use rustc_hash::FxHashMap;
 
 use self::typing::{Type, Types, Typing};
 use crate::definition::{Body, Definition};
+use crate::dialect::Dialect;
 use crate::expression::Meaning;
 use crate::lexer::{Cursor, Token};
+use crate::namespace::Namespace;
 use crate::spelling::Positions;
 
 /// The most calls with different types or values that are followed from one statement.
@@ -195,6 +197,22 @@ pub(crate) struct Integers<'a> {
 }
 
 impl<'a> Integers<'a> {
+    /// Whether lowering the calls in `text`, of a file in `dialect`, would lose what an integer argument does.
+    pub fn are_lost(&mut self, text: &str, dialect: Dialect, namespace: &Namespace) -> bool {
+        let is_brakets = self.may_be_brakets && dialect == Dialect::Braket;
+        let suspects = if is_brakets {
+            Suspects::Lowered
+        } else if self.has_copied_gate {
+            Suspects::LoweredIntoCopies
+        } else {
+            return false;
+        };
+        let types = &|name: &str| type_of(namespace.meaning(name));
+        let are_lost = self.gates.has_operation(text, suspects, types);
+        self.has_copied_for_braket |= is_brakets && are_lost;
+        are_lost
+    }
+
     pub fn new(may_be_brakets: bool) -> Self {
         Self {
             gates: OwnGates::default(),

@@ -19,6 +19,11 @@ pub(crate) fn is_function(name: &str) -> bool {
     function_named(name).is_some() || is_among(FUNCTIONS, name)
 }
 
+/// Whether a result may have the built-in `name` in an angle.
+pub(crate) fn is_in_angles(name: &str) -> bool {
+    name == "pi" || function_named(name).is_some()
+}
+
 /// Whether `word` is a type, or may stand before one.
 pub(crate) fn begins_a_declaration(word: &str) -> bool {
     is_among(TYPES, word) || is_among(QUALIFIERS, word)

@@ -196,6 +196,11 @@ impl<'a> Cursor<'a> {
         &self.lexer.source()[offset..self.taken]
     }
 
+    /// The spaces and comments between the last token taken and the next.
+    pub fn gap(&self) -> &'a str {
+        &self.lexer.source()[self.taken..self.start()]
+    }
+
     /// Takes the next token and returns its text.
     #[inline]
     pub fn take(&mut self) -> &'a str {

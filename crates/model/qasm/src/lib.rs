@@ -2,7 +2,7 @@
 //!
 //! `reader` walks the statements. Gate calls go through `lower`, which expands `definition`s until
 //! only the gates of a `basis` are left; whatever cannot be expanded is a `statement` that `fences` keeps
-//! as text in the `frame`. Loops and classical code are copied `verbatim`, and kept likewise. `writer` puts
+//! as text in the `frame`. Loops and classical code are copied `verbatim`, and kept likewise, but for the gates in a `body`. `writer` puts
 //! frame and circuit together again, in the input's `dialect`, and joins what reading has `split`. The
 //! `namespace` says what a name stands for, and `integers` finds the calls whose arguments must keep their
 //! types. `relocate` moves kept statements onto other qubits, and `audit` confirms that it has.
@@ -20,6 +20,7 @@
 mod alike;
 mod audit;
 mod basis;
+mod body;
 mod definition;
 mod dialect;
 mod equivalence;
@@ -31,6 +32,7 @@ mod formals;
 mod frame;
 mod integers;
 mod keywords;
+mod ladders;
 mod lexer;
 mod limits;
 mod lower;
@@ -39,6 +41,7 @@ mod modifier;
 mod namespace;
 mod native_calls;
 mod needed;
+mod nesting;
 mod outline;
 mod pair_finder;
 mod pairs;
@@ -47,6 +50,7 @@ mod reader;
 mod registers;
 mod relocate;
 mod routes;
+mod runs;
 mod scope;
 mod spelling;
 mod split;
@@ -65,6 +69,7 @@ mod zero_list;
 pub use audit::{Audit, Misplaced};
 pub use basis::Basis;
 pub use basis::defining::BasisError;
+pub use body::with_blocks_kept;
 pub use era::Era;
 pub use error::QasmError;
 pub use expression::read_angle;

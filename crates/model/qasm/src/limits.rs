@@ -15,6 +15,9 @@ pub const MAX_PHASES: usize = 1_000_000;
 /// The most text that the loops in the gates of a file come to, when they are written out.
 pub const MAX_LOOPED_BYTES: usize = 4 << 20;
 
+/// The most qubits that all subroutines with a body have as parameters. Any further one stays as it is written.
+pub const MAX_FORMAL_QUBITS: u32 = 1 << 20;
+
 /// The deepest nesting of brackets, of `if` blocks, and of definitions that call definitions.
 pub const MAX_NESTING: u32 = 100;
 

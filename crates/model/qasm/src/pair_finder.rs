@@ -23,6 +23,8 @@ pub(crate) struct Subroutine {
 pub(crate) struct PairFinder {
     pub pairs: Pairs,
     pub subroutines: FxHashMap<String, Arc<Subroutine>>,
+    /// Whether some call of a subroutine is not known to give it distinct qubits.
+    pub may_pass_a_qubit_twice: bool,
     effort: usize,
 }
 

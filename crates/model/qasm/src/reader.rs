@@ -1,6 +1,7 @@
 //! The state of one reading of a file, which goes statement by statement to a lowered circuit and its frame.
 
 pub(crate) mod attempts;
+mod bodies;
 mod calls;
 mod clashes;
 mod declarations;
@@ -21,6 +22,7 @@ use regraft_circuit::limits::{MAX_GATES, MAX_SLICED_GATES};
 use regraft_circuit::{Circuit, FileBytes};
 use rustc_hash::FxHashSet;
 
+use self::bodies::Opened;
 use self::lowered::Lowered;
 use self::used::UsedQubits;
 use self::values::Values;
@@ -110,6 +112,7 @@ struct Reader<'a> {
     declarations: Vec<String>,
     split: Split,
     values: Values<'a>,
+    opened: Opened<'a>,
     /// Indexed by a hash of the head.
     recent: Vec<Recent<'a>>,
     /// Whether calls stay as they are written.
@@ -170,6 +173,7 @@ impl<'a> Reader<'a> {
             declarations: Vec::new(),
             split: Split::default(),
             values: Values::default(),
+            opened: Opened::default(),
             recent: vec![empty; slots.min(MAX_SLOTS)],
             keeps_calls: false,
             calls_expanded: 0,

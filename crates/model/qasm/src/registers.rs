@@ -18,7 +18,8 @@ use crate::words::comma_list;
 /// Marks a classical bit while a file is read, since the number of qubits is not known yet.
 pub(crate) const CLASSICAL: u32 = 1 << 31;
 
-/// The wire that stands for all classical variables. It comes after the last bit.
+/// The wire that stands for all classical variables. It comes after the last bit, and before the qubits
+/// of subroutines.
 pub(crate) const VARIABLES: u32 = CLASSICAL | MAX_WIRES;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -90,6 +91,15 @@ pub(crate) enum Operand {
 pub(crate) type Operands = SmallVec<[Operand; 4]>;
 
 impl Operand {
+    /// So many wires in a row, which have no name.
+    pub fn run(first: u32, size: u32) -> Operand {
+        Operand::Whole {
+            register: u32::MAX,
+            first,
+            size,
+        }
+    }
+
     /// The number of wires.
     pub fn size(&self) -> u32 {
         match self {
@@ -184,11 +194,19 @@ impl<'a> Registers<'a> {
     /// Every qubit and bit. The file must be read again if more are declared later.
     pub fn everything(&mut self) -> [Operand; 2] {
         let [qubits, bits] = *self.assumed_totals.get_or_insert(self.totals);
-        [(0, qubits), (CLASSICAL, bits)].map(|(first, size)| Operand::Whole {
-            register: u32::MAX,
-            first,
-            size,
-        })
+        [(0, qubits), (CLASSICAL, bits)].map(|(first, size)| Operand::run(first, size))
+    }
+
+    /// The parameters of a subroutine, on the wires from `first` on.
+    pub fn moved_to(&self, first: u32) -> Self {
+        let mut moved = self.clone();
+        moved.firsts.iter_mut().for_each(|it| *it += first);
+        moved
+    }
+
+    /// All the wires of such parameters.
+    pub fn all_formals(&self) -> Operand {
+        Operand::run(self.firsts[0], self.count(Holds::Qubits))
     }
 
     /// Whether [`Registers::everything`] has left out a wire.
@@ -485,7 +503,7 @@ impl<'a> Registers<'a> {
             }
             Operand::Whole { register, .. } => self.list[register as usize].name.clone(),
             Operand::Wire(wire) => {
-                let holding = &self.holding[usize::from(wire & CLASSICAL != 0)];
+                let holding = &self.holding[usize::from((CLASSICAL..VARIABLES).contains(&wire))];
                 let after =
                     holding.partition_point(|&register| self.firsts[register as usize] <= wire);
                 let register = holding[after - 1] as usize;

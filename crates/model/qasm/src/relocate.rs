@@ -19,8 +19,10 @@ use regraft_circuit::{Circuit, Gate, Op};
 
 use crate::alike::{declare_alike, defined_gate};
 use crate::basis::Basis;
+use crate::body::begins_a_body;
+use crate::era::Era;
 use crate::frame::{Frame, Program};
-use crate::read::read_qasm_with_phase;
+use crate::read::read_qasm_as_in;
 use crate::registers::{Form, Holds, Operand, Register, Registers};
 use crate::version::Version;
 use crate::words::{beginning, comma_list, is_among, words};
@@ -68,6 +70,10 @@ impl<'a> Relocation<'a> {
         };
         if let Some(text) = old.texts.declarations.iter().find(is_tied) {
             return Err(immovable(text));
+        }
+        // A swap in a body would move a qubit on some runs only.
+        if let Some(text) = old.texts.statements.iter().find(|it| begins_a_body(it)) {
+            return Err(immovable(text.trim_start()));
         }
         let (mut registers, qubits) = (Registers::of(&old.registers), old.qubits());
         // OpenQASM 2 has no sets of qubits.
@@ -280,7 +286,8 @@ impl<'a> Relocation<'a> {
         let (wires, mut text) = (self.frame.qubits().max(1), Vec::new());
         let circuit = Circuit { wires, gates };
         write_qasm(&self.frame, &circuit, gate_set, &mut text).map_err(|it| unwritable(&it))?;
-        let (mut read, _) = read_qasm_with_phase(&text, gate_set).map_err(|it| unwritable(&it))?;
+        let (mut read, _) =
+            read_qasm_as_in(&text, gate_set, Era::Third).map_err(|it| unwritable(&it))?;
         let [ours, theirs] =
             [&circuit, &read.circuit].map(|it| it.gates.iter().filter(|it| it.op.kind.is_gate()));
         let declarations = [&self.frame, &read.frame].map(|it| &it.texts.declarations);

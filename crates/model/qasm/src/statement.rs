@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use regraft_circuit::real::Real;
 
+use crate::body::Survey;
 use crate::definition::{Definition, Wording};
 use crate::era::Era;
 use crate::error::Result;
@@ -13,6 +14,7 @@ use crate::lexer::{Cursor, Token};
 use crate::limits::MAX_NESTING;
 use crate::pair_finder::PairFinder;
 use crate::registers::{Holds, Operand, Operands, Registers, rounds};
+use crate::runs::two_qubit_gates;
 use crate::scope::{Scope, check_qubits};
 use crate::version::Version;
 use crate::words::comma_list;
@@ -27,6 +29,8 @@ pub(crate) struct Statement {
     pub gates: Vec<Arc<Definition>>,
     /// The parts of the text that differ in the standard [`Wording`], in order, and what it has there.
     pub reworded: Vec<(Range<usize>, String)>,
+    /// The two-qubit gates that it runs.
+    pub two_qubit: u64,
 }
 
 /// An action that, on whole registers, is the same action on each wire in turn.
@@ -68,6 +72,7 @@ impl Statement {
         let names = comma_list(operands.iter().map(|operand| registers.text(operand)));
         let own = gate.worded(Wording::Own);
         let mut statement = Statement {
+            two_qubit: two_qubit_gates(gate).saturating_mul(most_rounds(&operands)),
             operands,
             ..Statement::default()
         };
@@ -159,6 +164,7 @@ impl Statement {
         self.text.push_str(&other.text);
         self.operands.extend(other.operands);
         self.gates.extend(other.gates);
+        self.two_qubit = self.two_qubit.saturating_add(other.two_qubit);
     }
 }
 
@@ -168,6 +174,8 @@ pub(crate) struct StatementReader<'r, 'a> {
     pub scope: &'r Scope<'a>,
     pub symbols: Names<'r>,
     pub pairs: &'r mut PairFinder,
+    /// Whether a condition is not flat if one of its blocks is a [body](crate::body).
+    pub leaves_bodies: bool,
 }
 
 impl StatementReader<'_, '_> {
@@ -356,6 +364,17 @@ impl StatementReader<'_, '_> {
     }
 
     fn block(&mut self, cursor: &mut Cursor, statement: &mut Statement) -> Result<()> {
+        let survey = Survey {
+            scope: self.scope,
+            registers: self.registers,
+            names: self.symbols,
+        };
+        if self.leaves_bodies
+            && cursor.peek() == Token::OpenCurly
+            && survey.finds_a_body(cursor.clone())
+        {
+            return Err(cursor.not_flat("a block is a body"));
+        }
         // Cirq's reader takes no braces, so none are added.
         let is_braced = cursor.accept(Token::OpenCurly);
         statement.push_brace(" {", is_braced);
@@ -392,6 +411,11 @@ pub(crate) fn check_operands(
         let qubits: Vec<u32> = operands.iter().map(|operand| operand.wire(round)).collect();
         check_qubits(cursor, gate, &qubits)
     })
+}
+
+/// How many times a call on `operands` repeats, if they are of one size.
+pub(crate) fn most_rounds(operands: &[Operand]) -> u64 {
+    operands.iter().map(Operand::size).max().unwrap_or(1).into()
 }
 
 /// A list of wires has no spelling of its own, so a statement that needs one is copied instead.

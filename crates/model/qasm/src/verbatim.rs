@@ -5,7 +5,9 @@
 //! these statements keep their order.
 //!
 //! This file has the grammar of statements. Their `calls`, `names` and other `tokens` are copied apart.
+//! The gates of `bodies` are not copied.
 
+pub(crate) mod bodies;
 mod calls;
 mod lookahead;
 pub(crate) mod loops;
@@ -16,11 +18,14 @@ mod tokens;
 
 use std::sync::Arc;
 
+use self::bodies::{Bodies, is_timed};
 use self::lookahead::has_operands;
 use self::loops::{Loops, range_of_type};
 use self::parameters::Parameters;
+use crate::dialect::Dialect;
 use crate::error::Result;
-use crate::keywords::{VERBS, begins_a_declaration};
+use crate::integers::Integers;
+use crate::keywords::{VERBS, begins_a_declaration, is_in_angles};
 use crate::lexer::{Cursor, Token};
 use crate::namespace::{Namespace, Role};
 use crate::pair_finder::PairFinder;
@@ -32,7 +37,13 @@ use crate::words::{is_among, words};
 
 /// A statement as it was written.
 pub(crate) struct Copy<'a> {
+    /// It is empty if it has `bodies`.
     pub statement: Statement,
+    pub bodies: Bodies<'a>,
+    /// The name of the subroutine that it defines.
+    pub defined: Option<&'a str>,
+    /// The subroutines that it calls, each with how often it does there.
+    pub called: Vec<(&'a str, u64)>,
     /// The first name that it declares.
     pub declared: Option<&'a str>,
     /// Whether it names something that a result does not have at its top.
@@ -45,7 +56,13 @@ pub(crate) struct Copier<'r, 'a> {
     scope: &'r Scope<'a>,
     namespace: &'r mut Namespace<'a>,
     pairs: &'r mut PairFinder,
+    integers: &'r mut Integers<'a>,
+    dialect: Dialect,
+    /// What has been copied since the last part of the `bodies`.
     copy: Statement,
+    bodies: Bodies<'a>,
+    defined: Option<&'a str>,
+    called: Vec<(&'a str, u64)>,
     declared: Option<&'a str>,
     needs_its_place: bool,
     loops: Loops<'a>,
@@ -59,13 +76,20 @@ impl<'r, 'a> Copier<'r, 'a> {
         scope: &'r Scope<'a>,
         namespace: &'r mut Namespace<'a>,
         pairs: &'r mut PairFinder,
+        (integers, dialect): (&'r mut Integers<'a>, Dialect),
+        bodies: Bodies<'a>,
     ) -> Self {
         Copier {
             registers,
             scope,
             namespace,
             pairs,
+            integers,
+            dialect,
             copy: Statement::default(),
+            bodies,
+            defined: None,
+            called: Vec::new(),
             declared: None,
             needs_its_place: false,
             loops: Loops::default(),
@@ -74,14 +98,29 @@ impl<'r, 'a> Copier<'r, 'a> {
     }
 
     pub fn read(mut self, cursor: &mut Cursor<'a>) -> Result<Copy<'a>> {
-        self.copy.operands.push(Operand::Wire(VARIABLES));
-        self.statement(cursor)?;
-        self.copy.text.truncate(self.copy.text.trim_end().len());
+        self.whole_statement(cursor)?;
+        self.close_the_outermost();
         Ok(Copy {
             statement: self.copy,
+            bodies: self.bodies,
+            defined: self.defined,
+            called: self.called,
             declared: self.declared,
             needs_its_place: self.needs_its_place,
         })
+    }
+
+    /// Copies a statement that is no part of another's text.
+    fn whole_statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        self.copy.operands.push(Operand::Wire(VARIABLES));
+        self.statement(cursor)?;
+        self.copy.text.truncate(self.copy.text.trim_end().len());
+        Ok(())
+    }
+
+    /// How often the next statement runs, going by the loops around it whose values are known.
+    fn times(&self) -> u64 {
+        self.loops.turns() as u64
     }
 
     /// Runs `inner` in a scope of its own.
@@ -105,8 +144,12 @@ impl<'r, 'a> Copier<'r, 'a> {
     }
 
     fn statement_by_its_first_word(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        while cursor.peek() == Token::At {
-            self.line(cursor);
+        if cursor.peek() == Token::At {
+            while cursor.peek() == Token::At {
+                self.line(cursor);
+            }
+            // Nothing says what an annotation expects of its statement.
+            return self.sealed(|copier| copier.statement_by_its_first_word(cursor));
         }
         let word = cursor.text();
         let is_call = matches!(
@@ -119,8 +162,10 @@ impl<'r, 'a> Copier<'r, 'a> {
             "if" => self.branches(cursor),
             _ if cursor.version == Version::Two => self.simple(cursor),
             "ctrl" | "negctrl" | "inv" | "pow" => self.call(cursor),
-            "{" => self.block(cursor),
+            "{" if self.is_a_body(cursor) => self.body(cursor),
+            "{" => self.sealed(|copier| copier.block(cursor)),
             "#" | "pragma" => self.pragma(cursor),
+            "box" if is_timed(cursor.clone()) => self.sealed(|copier| copier.headed(cursor)),
             "switch" | "box" | "case" | "default" => self.headed(cursor),
             "while" => self.firmly_scoped(|copier| copier.headed(cursor)),
             "for" => self.firmly_scoped(|copier| copier.for_loop(cursor)),
@@ -160,6 +205,8 @@ impl<'r, 'a> Copier<'r, 'a> {
             return Err(cursor.refuse(cause));
         } else if word == "end" {
             self.touch_everything();
+        } else if is_among("break continue return", word) {
+            self.bodies.hold_all_wires();
         } else if !is_among(VERBS, word) && !self.is_classical(cursor) {
             return Err(cursor.refuse(format!("unknown gate `{word}`")));
         }
@@ -204,14 +251,19 @@ impl<'r, 'a> Copier<'r, 'a> {
 
     /// A keyword, what it tests, and the statement that it governs.
     fn headed(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        let has_condition = matches!(cursor.text(), "if" | "while" | "switch");
+        let has_cases = cursor.text() == "switch";
+        let has_condition = has_cases || matches!(cursor.text(), "if" | "while");
         self.take(cursor)?;
         match (has_condition, cursor.peek()) {
             (true, Token::OpenRound) => self.item(cursor)?,
             (true, _) => return Err(cursor.unexpected("`(`")),
             (false, _) => self.until(cursor, Token::OpenCurly, "`{`")?,
         }
-        self.scoped(|copier| copier.statement(cursor))
+        self.scoped(|copier| match cursor.peek() {
+            // The block that holds the cases is no body, though theirs may be.
+            Token::OpenCurly if has_cases => cursor.nested(|cursor| copier.block(cursor)),
+            _ => copier.statement(cursor),
+        })
     }
 
     fn for_loop(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -241,6 +293,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         self.take(cursor)?;
         let name = cursor.text();
         self.declare(cursor, Role::Subroutine)?;
+        self.defined = self.defined.or(Some(name));
         let parameters = Parameters::read(cursor.clone(), &|name| self.namespace.meaning(name));
         self.pairs.pairs.has_unknown |= parameters.is_none();
         let outer = self.parameters.replace(parameters.unwrap_or_default());
@@ -251,10 +304,12 @@ impl<'r, 'a> Copier<'r, 'a> {
             let is_parameter = depth == 0 && !begins_a_declaration(word);
             if token == Token::Name && (is_parameter || !self.is_known(word)) {
                 self.namespace.declare(cursor, Role::Variable)?;
+                // It may hide any other name, since the subroutine's gates have only its parameters' and these.
+                (self.bodies.locals).extend(is_in_angles(word).then_some(word));
             }
             self.take(cursor)?;
         }
-        self.block(cursor)?;
+        self.block_of_a_subroutine(cursor)?;
         let own = std::mem::replace(&mut self.parameters, outer).unwrap_or_default();
         (self.pairs.subroutines).insert(name.to_owned(), Arc::new(own.into_subroutine()));
         Ok(())
@@ -300,7 +355,7 @@ impl<'r, 'a> Copier<'r, 'a> {
             line.split_whitespace().skip(1).eq(["braket", "verbatim"]),
             cursor.text(),
         ) {
-            (true, "box") => self.statement(cursor),
+            (true, "box") => self.sealed(|copier| copier.statement(cursor)),
             (true, _) => Err(cursor.unexpected("the `box` that is to be verbatim")),
             (false, _) => Ok(()),
         }
@@ -338,6 +393,15 @@ impl<'r, 'a> Copier<'r, 'a> {
     }
 
     fn touch_everything(&mut self) {
-        self.copy.operands.extend(self.registers.everything());
+        let everything = self.registers.everything();
+        self.touch_global_wires(everything);
+    }
+
+    /// Adds wires of the file. In the body of a subroutine, they may be any of its own qubits.
+    fn touch_global_wires(&mut self, operands: impl IntoIterator<Item = Operand>) {
+        match self.bodies.formals {
+            Some(_) => self.bodies.hold_all_wires(),
+            None => self.copy.operands.extend(operands),
+        }
     }
 }

@@ -29,5 +29,6 @@ pub(crate) fn comma_list<T: std::fmt::Display>(items: impl IntoIterator<Item = T
 
 /// Whether `line` is a pragma or an annotation.
 pub(crate) fn is_remark(line: &str) -> bool {
+    let line = line.trim_start();
     line.starts_with(['#', '@']) || line.starts_with("pragma")
 }

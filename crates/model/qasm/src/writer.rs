@@ -1,5 +1,6 @@
 //! Writes a circuit inside the frame of the file that it came from.
 
+mod bodies;
 mod declarations;
 mod idle;
 mod own_names;
@@ -15,12 +16,14 @@ use regraft_circuit::fence::statement_number;
 use regraft_circuit::{Angle, DenseWires, Gate, Gates, Kind};
 use rustc_hash::FxHashMap;
 
+use self::bodies::with_whole_bodies;
 use self::declarations::Declarations;
 use self::idle::IdleCalls;
 use self::own_names::with_own_names;
 use self::preamble::{needs_own_name, preamble, spelling};
 use self::rejoin::Body;
 use crate::basis::Basis;
+use crate::body::KEEPING_MARK;
 use crate::dialect::{Dialect, Preamble, QIBO_SIGNATURE};
 use crate::frame::Frame;
 use crate::registers::{Form, Holds, Register};
@@ -36,6 +39,18 @@ const MAX_REMEMBERED_ANGLES: usize = 1 << 12;
 ///
 /// Fails with [`io::ErrorKind::InvalidInput`] at a gate that does not fit `frame` or `gate_set`.
 pub fn write_qasm(
+    frame: &Frame,
+    circuit: &impl Gates,
+    gate_set: &Basis,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    match frame.has_bodies() {
+        true => write_in_order(frame, &with_whole_bodies(frame, circuit), gate_set, out),
+        false => write_in_order(frame, circuit, gate_set, out),
+    }
+}
+
+fn write_in_order(
     frame: &Frame,
     circuit: &impl Gates,
     gate_set: &Basis,
@@ -92,8 +107,8 @@ struct QubitNames<'a> {
     /// Each register of qubits, after its first wire.
     registers: Vec<(u32, &'a Register)>,
     wires: DenseWires,
-    /// By dense number.
-    used: Vec<String>,
+    /// By dense number. Bits have none.
+    used: Vec<Option<String>>,
 }
 
 impl<'a> QubitNames<'a> {
@@ -103,14 +118,20 @@ impl<'a> QubitNames<'a> {
             registers.push((count, register));
             count += register.size;
         }
+        let formals = frame.formal_wires();
+        let mut first = formals.start;
+        for register in &frame.bodies.formals {
+            registers.push((first, register));
+            first += register.size;
+        }
         let mut names = Self {
             registers,
             wires: DenseWires::of(circuit),
             used: Vec::new(),
         };
         let wires = (0..names.wires.count()).map(|dense| names.wires.original(dense));
-        let qubits = wires.take_while(|&wire| wire < count);
-        names.used = qubits.map(|wire| names.spell(wire)).collect();
+        let name = |wire| (wire < count || formals.contains(&wire)).then(|| names.spell(wire));
+        names.used = wires.map(name).collect();
         names
     }
 
@@ -122,7 +143,7 @@ impl<'a> QubitNames<'a> {
 
     /// The name of a wire of the circuit, if it is a qubit.
     fn of_used(&self, wire: u32) -> Option<&String> {
-        self.used.get(self.wires.dense(wire)? as usize)
+        self.used.get(self.wires.dense(wire)? as usize)?.as_ref()
     }
 }
 
@@ -160,6 +181,9 @@ impl Writer<'_> {
             writeln!(self.text, "{QIBO_SIGNATURE}, and optimised by regraft")?;
         }
         writeln!(self.text, "OPENQASM {number}.{minor};")?;
+        if self.frame.bodies.are_refused {
+            writeln!(self.text, "{KEEPING_MARK}")?;
+        }
         let manner = &self.frame.manner;
         let idle = IdleCalls::new(self.frame, circuit);
         let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
@@ -201,7 +225,7 @@ impl Writer<'_> {
             Kind::FENCE if gate.op.angle.is_zero() => {}
             Kind::FENCE => {
                 let number = statement_number(&gate.op)?;
-                let statement = self.body.statements.get(number)?;
+                let statement = self.body.statements.get(number)?.trim_start();
                 self.text.extend_from_slice(laid_out(statement).as_bytes());
                 self.text.push(b'\n');
                 if let Some(lines) = self.declarations.later.get(&number) {

@@ -4,6 +4,7 @@ use regraft_circuit::{Directions, Gates, Kind};
 use rustc_hash::FxHashSet;
 
 use crate::basis::Basis;
+use crate::era::Era;
 use crate::error::Result;
 use crate::frame::Program;
 use crate::outline::{DIRECTED, LIKE_A_SWAP};
@@ -23,11 +24,11 @@ pub struct WrittenDirections {
 }
 
 impl WrittenDirections {
-    /// Those of a file that is to be lowered into `gate_set`.
-    pub fn read(source: &[u8], gate_set: &Basis) -> Result<Self> {
+    /// Those of a file that is to be lowered into `gate_set`, with the bodies of this `era`.
+    pub fn read(source: &[u8], gate_set: &Basis, era: Era) -> Result<Self> {
         let mut marks = gate_set.clone();
         marks.gives_outline = true;
-        Ok(Self::of(&read_outline(source, &marks)?, |it| it))
+        Ok(Self::of(&read_outline(source, &marks, era)?, |it| it))
     }
 
     /// Takes each gate of a `lowered` file to be written so.

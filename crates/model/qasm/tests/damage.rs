@@ -5,7 +5,7 @@ mod common;
 use fastrand::Rng;
 use regraft_circuit::codec::{DecodeError, Reader, put_signed};
 use regraft_circuit::{Circuit, Coupling};
-use regraft_qasm::{Basis, Frame};
+use regraft_qasm::{Basis, Frame, read_input, read_qasm};
 
 const SAMPLES: [&str; 2] = [
     "OPENQASM 2.0 ; include \"qelib1.inc\" ; qreg q [ 3 ] ; creg c [ 2 ] ; opaque o ( t ) a ; \
@@ -53,6 +53,42 @@ fn whatever_is_accepted_reads_back_the_same() {
     assert!(accepted.count() as u64 > rounds() / 100);
 }
 
+/// Tokens, in which `~` stands for a space.
+const BODIES: &str = "OPENQASM 3.0; include~\"stdgates.inc\"; input~float t ; const~int k = 1 ; qubit[4] q ; bit[2] c ; \
+    let r = q[2:3] ; gate g(s) a,b { cx a,b ; rz(s) b ; barrier a ; ctrl~@ U(s,0,0) a,b ; } \
+    def f ( qubit a , qubit[2] b , float s ) { cx a , b ; g(0.3) a , b[0] ; rz(s) a ; if ( s==1 ) return ; cz b[k] , a ; } \
+    for int i in [0:2] { cx q[0] , q[k] ; rz(t) r[0] ; h q[i] ; g(t) r[0] , r[1] ; c[0] = measure q[0] ; \
+    if ( c[0] ) { swap q[0] , q[1] ; cz q[1] , r[1] ; break ; } else { reset r ; barrier ; } f ( q[0] , r , 1 ) ; } \
+    switch ( c ) { case 0 { int j = k ; box { cx q[0] , q[3] ; cx q[3] , q[0] ; } } default { x r ; cx q[0] , q[1] ; } } \
+    while ( c[1] ) { ccx q[0] , q[1] , q[2] ; cy q[0] , q[1] ; delay[5ns] q[0] ; c = measure r ; } reset q ;";
+
+#[test]
+fn whatever_bodies_are_accepted_read_back_the_same_with_any_of_their_gates() {
+    let tokens = Vec::from_iter(BODIES.split(' '));
+    let gate_sets = [Basis::nam(), common::device_gates()];
+    let have_bodies = (0..rounds() / 5).filter(|&seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let text = damage(&tokens, |rng| tokens[rng.usize(..tokens.len())], rng).join(" ");
+        // With no include, the dialect goes by the gates that are left.
+        let text = text.replace('~', " ").replacen(
+            "include \"stdgates.inc\";",
+            "",
+            usize::from(rng.bool()),
+        );
+        let (gates, share) = (&gate_sets[rng.usize(..2)], rng.u8(..3));
+        let Ok(mut program) = read_input(text.as_bytes(), gates) else {
+            return false;
+        };
+        (program.circuit.gates).retain(|it| !it.op.kind.is_gate() || rng.u8(..2) < share);
+        let result = common::written(&program, gates);
+        let again = read_qasm(result.as_bytes(), gates).expect(&result);
+        let is_same = again.circuit == program.circuit && program.frame.matches(&again.frame);
+        assert!(is_same, "{text}\n{result}");
+        program.frame.has_bodies()
+    });
+    assert!(have_bodies.count() as u64 > rounds() / 500);
+}
+
 /// Damages the encoding of `value`: whatever still decodes must encode to the same bytes.
 fn fuzz<T: PartialEq + std::fmt::Debug>(
     value: &T,
@@ -76,7 +112,7 @@ fn fuzz<T: PartialEq + std::fmt::Debug>(
 
 #[test]
 fn every_value_has_one_encoding() {
-    for sample in SAMPLES {
+    for sample in [SAMPLES[0], SAMPLES[1], &BODIES.replace('~', " ")] {
         let program = common::read(sample).unwrap();
         fuzz(&program.circuit, Circuit::encode, Circuit::decode);
         fuzz(&program.frame, Frame::encode, Frame::decode);

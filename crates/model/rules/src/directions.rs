@@ -36,7 +36,7 @@ impl Library {
         let can_turn = || self.reversals().next().is_some();
         // A swap in symmetric gates that no rule turns can only stay as it is lowered.
         let written = match self.hides_directions() || asymmetric().next().is_some() || can_turn() {
-            true => WrittenDirections::read(source, gates)?,
+            true => WrittenDirections::read(source, gates, lowered.frame.era())?,
             false => WrittenDirections::of_lowered(lowered),
         };
         let listed = pairs.directions();

@@ -1,6 +1,7 @@
 //! The commands that need no cluster, run as a user runs them.
 
 mod batches;
+mod bodies;
 mod carrying;
 mod circuits;
 mod costs;

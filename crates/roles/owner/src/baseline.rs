@@ -239,10 +239,10 @@ impl Original {
         cached(&baseline.counts, || {
             Ok(match &baseline.source {
                 Some(source) if source.is_counted_unspelt => {
-                    Counts::of(&source.declared(self)?, library.result_gates())
+                    Counts::of(&source.declared(self)?, library.result_gates(), &self.frame)
                 }
-                _ if self.is_piece => Counts::of(&self.circuit(), library.gate_set()),
-                _ => Counts::of_input(&self.sliced(), library, self.directions()),
+                _ if self.is_piece => Counts::of(&self.circuit(), library.gate_set(), &self.frame),
+                _ => Counts::of_input((&self.sliced(), &self.frame), library, self.directions()),
             })
         })
     }
@@ -255,7 +255,12 @@ impl Original {
     /// Whether it may come back in its own gates, and one of those has its qubits against `directions`.
     pub fn is_written_against(&self, directions: &Directions) -> bool {
         let read = |it: &Source| {
-            WrittenDirections::read(&it.text().ok()?, self.checker.library().gate_set()).ok()
+            WrittenDirections::read(
+                &it.text().ok()?,
+                self.checker.library().gate_set(),
+                self.frame.era(),
+            )
+            .ok()
         };
         (self.baseline.source.as_ref())
             .filter(|it| it.is_as_written && !directions.is_empty())
@@ -275,11 +280,18 @@ impl Original {
         let extent = self.extent()?;
         Ok(Counts {
             two_qubit: cost.two_qubit,
+            two_qubit_executed: self.executed_as_written(lowered),
             gates: cost.gates,
             depth: extent.depth,
             two_qubit_depth: extent.multi_qubit_depth,
             ..lowered
         })
+    }
+
+    /// The two-qubit gates that its baseline runs, if it has these `lowered` counts.
+    fn executed_as_written(&self, lowered: Counts) -> Option<u64> {
+        let surplus = self.frame.executed_surplus(self.surplus() as u64);
+        (lowered.two_qubit_executed).map(|it| it.saturating_sub(surplus))
     }
 
     /// The two-qubit gates with which it is written if nothing better is found.
@@ -353,6 +365,13 @@ impl Original {
             && NonClifford::of(result, gates).exceeds(before.non_clifford)
         {
             return Ok(Some(Unchanged::MoreRotations));
+        }
+        // The search counts each gate once, however often it runs.
+        if self.frame.has_bodies()
+            && Some(self.frame.two_qubit_executed(result, gates, cost))
+                > self.executed_as_written(before)
+        {
+            return Ok(Some(Unchanged::MoreTwoQubitGates));
         }
         // A device's own gates are given up only for fewer.
         if cost.two_qubit != written || self.surplus() > 0 {

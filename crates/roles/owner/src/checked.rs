@@ -226,7 +226,7 @@ impl CheckedCircuit {
             || {
                 join(
                     size,
-                    || Counts::of(&circuit, gates),
+                    || Counts::of(&circuit, gates, &input.frame),
                     || Coupling::of_circuit(&circuit),
                 )
             },

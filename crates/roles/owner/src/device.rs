@@ -61,6 +61,14 @@ impl Original {
         Ok(())
     }
 
+    /// See [`Program::pairs_on`].
+    pub(crate) fn pairs_on(&self, map: &Arc<Coupling>) -> Arc<Coupling> {
+        match self.frame.formal_wires().is_empty() {
+            true => map.clone(),
+            false => self.sliced_program().pairs_on(map),
+        }
+    }
+
     /// Whether an input on the pairs of `map` also keeps to its directions. If not, it may lie there by
     /// chance, and a placement that is just as cheap is better.
     pub fn suits(&self, map: &Coupling) -> bool {

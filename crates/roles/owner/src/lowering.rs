@@ -9,7 +9,9 @@ use regraft_circuit::limits::{MAX_GATES, MAX_SLICED_GATES};
 use regraft_circuit::{
     Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, SlicedCircuit,
 };
-use regraft_qasm::{Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in};
+use regraft_qasm::{
+    Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in, with_blocks_kept,
+};
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::time::Instant;
 
@@ -45,6 +47,9 @@ pub struct Lowered {
     pub earlier: Option<Vec<u8>>,
     /// Its file, if that has calls which are kept for a reader's sake, and which may keep it from being placed.
     pub(crate) text_with_kept_calls: Option<Vec<u8>>,
+    /// Its file, if that has bodies and its layout is free.
+    pub(crate) text_with_bodies: Option<Vec<u8>>,
+    pub(crate) is_in_a_devices_gates: bool,
     pub(crate) is_routed: bool,
     pub(crate) max_depth: MaxDepth,
 }
@@ -114,12 +119,13 @@ fn settle<G: Into<SlicedCircuit>>(
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
     input.depth = max_depth.limit(&input)?;
     let input = input.reduced()?;
-    let may_be_read_again = recipe.layout == LayoutChoice::Free
-        && input.frame.can_lower_misread_calls()
-        && !input.is_huge();
+    let may_be_placed = recipe.layout == LayoutChoice::Free && !input.is_huge();
+    let text_if = |is_wanted: bool| (may_be_placed && is_wanted).then(|| text.to_vec());
     Ok(Lowered {
         earlier: None,
-        text_with_kept_calls: may_be_read_again.then(|| text.to_vec()),
+        text_with_kept_calls: text_if(input.frame.can_lower_misread_calls()),
+        text_with_bodies: text_if(input.frame.has_bodies()),
+        is_in_a_devices_gates,
         input,
         library: shared,
         took,
@@ -131,8 +137,18 @@ fn settle<G: Into<SlicedCircuit>>(
 impl Lowered {
     /// What its user must be told of the circuit `name`, before any search.
     pub fn warning(&self, name: &str, recipe: &Recipe) -> Option<String> {
-        let map = recipe.coupling.map()?;
-        (self.input.warning_on(map, name)).filter(|_| recipe.layout == LayoutChoice::Keep)
+        let map = self.input.pairs_on(recipe.coupling.map()?);
+        (self.input.warning_on(&map, name)).filter(|_| recipe.layout == LayoutChoice::Keep)
+    }
+
+    /// Its `text` with no bodies, since only whole statements can follow their qubits.
+    pub(crate) fn without_bodies(&self, text: &[u8], recipe: &Recipe) -> anyhow::Result<Self> {
+        let (text, began) = (with_blocks_kept(text), Instant::now());
+        let (program, vocabulary) = read_whole(&text, self.library.checker.library().gate_set())?;
+        let reading = (program, vocabulary, self.library.clone(), began);
+        let mut whole = settle(reading, &text, recipe, self.is_in_a_devices_gates)?;
+        whole.input.source.clone_from(&self.input.source);
+        Ok(whole)
     }
 
     /// Reads its `text` again, with the calls that were kept for a reader's sake lowered as their include
@@ -164,7 +180,7 @@ fn with_its_terms(
         fits_once_spelt(&program.circuit, library, shared.growth, most),
         "in the library's gates, the circuit is over the limit of {most} gates"
     );
-    let is_routed = match map.map_or(Ok(()), |it| check_routed(&program, it)) {
+    let is_routed = match map.map_or(Ok(()), |it| check_routed(&program, &program.pairs_on(it))) {
         Err(error) if recipe.layout == LayoutChoice::Keep => return Err(error),
         checked => checked.is_ok(),
     };

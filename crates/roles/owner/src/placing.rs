@@ -61,9 +61,17 @@ impl Lowered {
     /// it is not routed.
     pub fn place(mut self, recipe: &Recipe, placing: &Placing) -> anyhow::Result<Original> {
         let (earlier, library, began) = (self.earlier.take(), self.library.clone(), Instant::now());
-        self.settle(recipe, |unplaced| {
+        let has_bodies = self.input.frame.has_bodies();
+        let original = self.settle(recipe, &|unplaced| {
             placing.choose(unplaced, earlier.as_deref(), (&library, recipe.seed), began)
-        })
+        })?;
+        if has_bodies && !original.frame.has_bodies() {
+            (placing.warn)(format!(
+                "the blocks of {} are not optimised, since its qubits are moved",
+                placing.name
+            ));
+        }
+        Ok(original)
     }
 
     /// Like [`Lowered::place`], in the layout that an earlier owner has `chosen`, or else in the input's own.
@@ -72,7 +80,7 @@ impl Lowered {
         recipe: &Recipe,
         chosen: Option<ChosenLayout>,
     ) -> anyhow::Result<Original> {
-        self.settle(recipe, |unplaced| match &chosen {
+        self.settle(recipe, &|unplaced| match &chosen {
             Some(chosen) => unplaced.placed_as(chosen).map(Some),
             None if unplaced.fit == Fit::Off => anyhow::bail!("it has not been placed"),
             None => Ok(None),
@@ -83,12 +91,26 @@ impl Lowered {
     fn settle(
         mut self,
         recipe: &Recipe,
-        choose: impl Fn(&Unplaced) -> anyhow::Result<Option<Original>>,
+        choose: &dyn Fn(&Unplaced) -> anyhow::Result<Option<Original>>,
     ) -> anyhow::Result<Original> {
         if recipe.layout == LayoutChoice::Keep {
             return Ok(self.input);
         }
+        let whole = (self.text_with_bodies.take()).map(|it| self.without_bodies(&it, recipe));
         let unplaced = Unplaced::of(self.input, (self.is_routed, self.max_depth), recipe);
+        if let Some(whole) = whole.transpose()? {
+            // It gains either by a layout or in its bodies. If it runs as it is, the larger part decides.
+            let executed = unplaced.input.counts()?.two_qubit_executed.unwrap_or(0);
+            if unplaced.fit == Fit::Off {
+                return whole.settle(recipe, choose);
+            } else if executed < 2 * whole.input.counts()?.two_qubit as u64
+                && let placed = whole.settle(recipe, choose)?
+                && placed.placement.is_some()
+            {
+                return Ok(placed);
+            }
+            return unplaced.where_it_lies();
+        }
         match (choose(&unplaced), self.text_with_kept_calls.take()) {
             (Ok(Some(placed)), _) => Ok(unplaced.into_placed(placed)),
             (Ok(None), _) => unplaced.where_it_lies(),

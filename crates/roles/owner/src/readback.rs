@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use regraft_check::{MeasurementOrder, ProofError, compare};
 use regraft_circuit::{Circuit, in_written_order};
 use regraft_files::{self as files, Staged};
-use regraft_qasm::{Basis, Frame, Program, read_qasm_with_phase, write_qasm};
+use regraft_qasm::{Basis, Frame, Program, read_qasm_as_in, write_qasm};
 
 use crate::device::Form;
 use crate::original::Original;
@@ -74,7 +74,7 @@ fn check(
     (frame, circuit, gates): (&Frame, &Circuit, &Basis),
     order: Option<MeasurementOrder>,
 ) -> anyhow::Result<Program> {
-    let read = read_qasm_with_phase(&text, gates);
+    let read = read_qasm_as_in(&text, gates, frame.era());
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);
     ensure!(frame.matches(&read.frame), ProofError::Frame);

@@ -293,7 +293,7 @@ impl CouplingChoice {
             Self::Auto => input.coupling_if_routed().as_ref().map(direct),
             Self::All => None,
             Self::Input => Some(direct(&Coupling::of_circuit(&input.circuit))),
-            Self::Fixed(map) => Some(library.direct(map, source, input)),
+            Self::Fixed(map) => Some(library.direct(&input.pairs_on(map), source, input)),
         }
         .transpose()
     }

@@ -12,7 +12,7 @@ pub use part::Part;
 use regraft_check::Summary;
 use regraft_circuit::{Cost, Coupling, Directions, GateSet, Gates, NonClifford, SlicedCircuit};
 pub use regraft_job::protocol::GainCounts;
-use regraft_qasm::WrittenCounts;
+use regraft_qasm::{Frame, WrittenCounts};
 use regraft_rules::{Library, StageOff};
 use serde::{Deserialize, Serialize};
 pub use timeline::{Sample, interpolate};
@@ -87,6 +87,9 @@ pub struct Totals {
 pub struct Counts {
     /// Two-qubit gates.
     pub two_qubit: i64,
+    /// Those of one run: see [`Frame::two_qubit_executed`]. A result that an earlier release stored lacks it.
+    #[serde(default)]
+    pub two_qubit_executed: Option<u64>,
     /// All gates.
     pub gates: i64,
     /// The longest chain of gates.
@@ -254,11 +257,12 @@ pub struct WorkerReport {
 }
 
 impl Counts {
-    /// Counts the gates of `circuit`.
-    pub fn of(circuit: &impl Gates, gates: &GateSet) -> Self {
+    /// Counts the gates of a `circuit` in this `frame`.
+    pub fn of(circuit: &impl Gates, gates: &GateSet, frame: &Frame) -> Self {
         let (cost, [depth, two_qubit_depth]) = (gates.cost_of(circuit), circuit.depths());
         Self {
             two_qubit: cost.two_qubit,
+            two_qubit_executed: Some(frame.two_qubit_executed(circuit, gates, cost)),
             gates: cost.gates,
             depth,
             two_qubit_depth,
@@ -272,11 +276,15 @@ impl Counts {
     }
 
     /// Counts a lowered input as a result would be spelt, but with every rotation that it came with.
-    pub fn of_input(circuit: &SlicedCircuit, library: &Library, directions: &Directions) -> Self {
+    pub fn of_input(
+        (circuit, frame): (&SlicedCircuit, &Frame),
+        library: &Library,
+        directions: &Directions,
+    ) -> Self {
         let written = library.written_in_slices(circuit.clone(), directions);
         Self {
             non_clifford: NonClifford::of(circuit, library.gate_set()),
-            ..Self::of(&written, library.gate_set())
+            ..Self::of(&written, library.gate_set(), frame)
         }
     }
 }

@@ -94,6 +94,7 @@ impl Report {
                 "final, but may lack saved gain that could not be weighed and checked by the deadline",
                 |circuit| circuit.incomplete && !circuit.stale,
             ),
+            self.executed(),
             self.carried(),
             self.naming("more two-qubit gates than were written", |circuit| {
                 is_batch && !self.is_weighted && circuit.rose()
@@ -148,6 +149,22 @@ impl Report {
         Some(match least < most {
             true => format!("{what}: {least:.2e} to {most:.2e}"),
             false => format!("{what}: {most:.2e}"),
+        })
+    }
+
+    /// The two-qubit gates that run, if loops or conditions make those others.
+    fn executed(&self) -> Option<String> {
+        let [before, after] = [0, 1].map(|side| {
+            let counts = self.circuits.iter().map(|it| [it.before, it.after][side]);
+            let each = counts.map(|it| {
+                it.two_qubit_executed
+                    .map_or(it.two_qubit, |it| it.try_into().unwrap_or(i64::MAX))
+            });
+            each.fold(0, i64::saturating_add)
+        });
+        (before != self.totals.two_qubit_before).then(|| {
+            let [before, after] = [before, after].map(grouped);
+            format!("as executed, with loops and conditioned gates: {before} -> {after}")
         })
     }
 

@@ -72,7 +72,11 @@ fn examine(
 ) -> anyhow::Result<Figures> {
     let proof = bytes_of(proof)?;
     let (verified, result) = verify(original, input, [&bytes_of(circuit)?, &proof])?;
-    let after = Counts::of(&result.circuit, original.checker.library().result_gates());
+    let after = Counts::of(
+        &result.circuit,
+        original.checker.library().result_gates(),
+        &result.frame,
+    );
     let objection = original.objection_to(&result.circuit)?;
     let stands_in = objection.is_some() || claimed.unchanged.is_some();
     if stands_in && !is_baseline(original, (&verified, &proof), (&result, after))? {
@@ -135,7 +139,7 @@ fn verify(
     };
     let mut read = None;
     let verdict = judge(&earlier::library_of(original), proof, read_input, |gates| {
-        Ok(read_program(result, gates).inspect(|it| read = Some(it.0.clone()))?)
+        Ok(read_program(result, gates, original).inspect(|it| read = Some(it.0.clone()))?)
     });
     let verified = match verdict.context("the cluster's result cannot be verified")? {
         Ok(accepted) => accepted.read_alike.map(|()| accepted.verified),
@@ -164,7 +168,7 @@ fn lowered(
         return Ok(given.sliced_program());
     }
     let read = |era| read_sliced_as_in(text, lowering.gate_set(), MAX_WHOLE_GATES, era);
-    let program = read(Era::Current)?.program;
+    let program = read(given.frame.era())?.program;
     // Its kept calls may have been lowered, so that it could be placed.
     match program.frame.has_misread_calls() == given.frame.has_misread_calls() {
         true => Ok(program),

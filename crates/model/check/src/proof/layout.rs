@@ -211,6 +211,10 @@ impl LayoutBlock<'_> {
     }
 
     pub(super) fn place(&self, checker: &Checker, input: &Program) -> Result<Placed, ProofError> {
+        // A file is placed as it reads with no bodies.
+        if input.frame.has_bodies() {
+            return Err(ProofError::OtherInput);
+        }
         let size = input.circuit.gates.len() + input.circuit.wires as usize;
         let (most, gate_set) = (self.most_items(size), checker.library().gate_set());
         let [first_proof, first, second_proof, second, routing] = &self.columns()?;

@@ -21,6 +21,8 @@ pub fn busy_qubits(program: &Program<impl Gates>) -> BTreeSet<u32> {
             None => {}
         },
     );
+    // A subroutine's own qubits are none of the file's.
+    busy.split_off(&program.frame.qubits());
     busy
 }
 

@@ -111,8 +111,8 @@ pub fn library_of(proof: &[u8]) -> Option<LibraryId> {
 /// release has stored gets a proof of today's version.
 pub fn eras_of(proof: &[u8]) -> &'static [Era] {
     match ProofFile::read(proof).is_ok_and(|it| !it.orders_measurements) {
-        true => &[Era::Current, Era::Second, Era::First],
-        false => &[Era::Current, Era::Second],
+        true => &[Era::Current, Era::Third, Era::Second, Era::First],
+        false => &[Era::Current, Era::Third, Era::Second],
     }
 }
 

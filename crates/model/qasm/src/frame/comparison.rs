@@ -32,6 +32,7 @@ impl Frame {
             && [Holds::Qubits, Holds::Bits]
                 .iter()
                 .all(|&holds| self.holding(holds).eq(result.holding(holds)))
+            && self.bodies.formals == result.bodies.formals
             && annotations(self) == annotations(result)
             && (self.texts.agree_with(&result.texts)
                 || self.standard_texts().agree_with(result.standard_texts())
@@ -70,14 +71,16 @@ impl Frame {
 
     /// Whether the kept statements of a `result` that [matches](Frame::matches) have the phases of this
     /// file's. If not, the two are equal up to a phase that depends on how often those statements run.
+    /// So they are if they have bodies, each of which has a phase of its own.
     pub fn has_phases_of(&self, result: &Frame) -> bool {
         // A kept gate with the name of an included one has its phase too, or it would be renamed.
         let may_differ =
             |text: &&String| !defined_gate(text).is_some_and(|it| is_included(it, self.version));
         let own =
             |it: &Frame| Vec::from_iter(it.texts.declarations.iter().filter(may_differ).cloned());
-        !(self.findings.has_own_phases || result.findings.has_own_phases)
-            || declare_alike(&own(self), &own(result))
+        !self.has_bodies()
+            && (!(self.findings.has_own_phases || result.findings.has_own_phases)
+                || declare_alike(&own(self), &own(result)))
     }
 
     fn standard_texts(&self) -> &Texts {

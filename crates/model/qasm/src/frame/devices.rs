@@ -1,5 +1,7 @@
 //! How a file lies on the pairs of a device, with its kept statements.
 
+use std::sync::Arc;
+
 use regraft_circuit::{Coupling, Directions, Gates};
 
 use super::{Frame, Program};
@@ -48,6 +50,20 @@ impl Frame {
 }
 
 impl<G: Gates> Program<G> {
+    /// What a device's `map` allows on its wires. The qubits of a subroutine keep the pairs that they have, since each
+    /// call puts them elsewhere. No error rates apply to them, so such a file gets none.
+    pub fn pairs_on(&self, map: &Arc<Coupling>) -> Arc<Coupling> {
+        let formals = self.frame.formal_wires();
+        if formals.is_empty() {
+            return map.clone();
+        }
+        let mut own = Coupling::of_circuit(&self.circuit).pairs();
+        own.retain(|(a, _)| formals.contains(a));
+        let map = map.renumbered(|it| (!formals.contains(&it)).then_some(it));
+        let pairs = Coupling::from_iter(map.pairs().into_iter().chain(own));
+        Arc::new(pairs.in_directions(map.directions()))
+    }
+
     /// Its pairs, if it names hardware qubits or [may have been routed](Coupling::if_routed).
     pub fn coupling_if_routed(&self) -> Option<Coupling> {
         match self.frame.has_hardware_qubits() {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use regraft_circuit::codec::{DecodeError, Reader, put_bytes, put_varint};
 use regraft_circuit::{Circuit, Coupling};
 
-use super::{Findings, Frame, Manner, Texts, WrittenCounts};
+use super::{Bodies, Findings, Frame, Manner, Texts, WrittenCounts};
 use crate::dialect::{Dialect, Preamble};
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
@@ -15,19 +15,23 @@ use crate::version::Version;
 /// The format of a frame with the default manner and findings. The second format has the manner at
 /// its end, and the third the manner and the findings. The fourth is the third for one that
 /// [is spelt](Findings::is_spelt). The fifth is the third, and then whether it is spelt, the preamble
-/// and the phased qubits. The sixth is the fifth, and then what has been [split](Split).
+/// and the phased qubits. The sixth is the fifth, and then what has been [split](Split). The seventh
+/// is the sixth, and then the [`Bodies`].
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
 const FULL_FORMAT: u8 = 3;
 const SPELT_FORMAT: u8 = 4;
 const PREAMBLE_FORMAT: u8 = 5;
 const SPLIT_FORMAT: u8 = 6;
+const BODIES_FORMAT: u8 = 7;
 
 impl Frame {
     /// The oldest format that can hold the frame.
     fn format(&self) -> u8 {
         let manner = &self.manner;
-        if manner.split != Split::default() {
+        if self.bodies != Bodies::default() {
+            BODIES_FORMAT
+        } else if manner.split != Split::default() {
             SPLIT_FORMAT
         } else if manner.preamble != Preamble::Usual || !manner.phased.is_empty() {
             PREAMBLE_FORMAT
@@ -46,12 +50,7 @@ impl Frame {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let format = self.format();
         out.extend([format, self.version as u8]);
-        put_varint(out, self.registers.len() as u64);
-        for register in &self.registers {
-            put_bytes(out, register.name.as_bytes());
-            out.extend([register.holds as u8, register.form as u8]);
-            put_varint(out, register.size.into());
-        }
+        put_registers(out, &self.registers);
         self.texts.encode(out);
         for count in [
             self.written.gates,
@@ -73,30 +72,20 @@ impl Frame {
         if format >= SPLIT_FORMAT {
             self.manner.split.encode(out);
         }
+        if format >= BODIES_FORMAT {
+            put_registers(out, &self.bodies.formals);
+            out.push(self.bodies.are_refused.into());
+        }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if !(PLAIN_FORMAT..=SPLIT_FORMAT).contains(&format) {
+        if !(PLAIN_FORMAT..=BODIES_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
-        let registers = list(reader, |reader| {
-            Ok(Register {
-                name: reader.text()?.to_owned(),
-                holds: one_of(reader, [Holds::Qubits, Holds::Bits])?,
-                form: one_of(reader, [Form::Array, Form::Single, Form::Hardware])?,
-                size: reader.u32()?,
-            })
-        })?;
-        let wires: u64 = registers
-            .iter()
-            .map(|register| u64::from(register.size))
-            .sum();
-        if wires > Circuit::MAX_WIRES.into() {
-            return Err(DecodeError::Invalid("too many wires"));
-        }
+        let registers = read_registers(reader)?;
         let texts = Texts::decode(reader)?;
         let (gates, two_qubit, wider) = (reader.varint()?, reader.varint()?, reader.varint()?);
         let written = WrittenCounts {
@@ -120,6 +109,11 @@ impl Frame {
         if format >= SPLIT_FORMAT {
             manner.split = Split::decode(reader)?;
         }
+        let mut bodies = Bodies::default();
+        if format >= BODIES_FORMAT {
+            bodies.formals = read_registers(reader)?;
+            bodies.are_refused = one_of(reader, [false, true])?;
+        }
         let frame = Frame {
             version,
             registers,
@@ -127,6 +121,7 @@ impl Frame {
             written,
             manner,
             findings,
+            bodies,
             undefined: Default::default(),
         };
         match frame.format() == format {
@@ -238,6 +233,34 @@ impl Split {
             inner_barriers: ordered(reader, text)?,
         })
     }
+}
+
+fn put_registers(out: &mut Vec<u8>, registers: &[Register]) {
+    put_varint(out, registers.len() as u64);
+    for register in registers {
+        put_bytes(out, register.name.as_bytes());
+        out.extend([register.holds as u8, register.form as u8]);
+        put_varint(out, register.size.into());
+    }
+}
+
+fn read_registers(reader: &mut Reader) -> Result<Vec<Register>, DecodeError> {
+    let registers = list(reader, |reader| {
+        Ok(Register {
+            name: reader.text()?.to_owned(),
+            holds: one_of(reader, [Holds::Qubits, Holds::Bits])?,
+            form: one_of(reader, [Form::Array, Form::Single, Form::Hardware])?,
+            size: reader.u32()?,
+        })
+    })?;
+    let wires: u64 = registers
+        .iter()
+        .map(|register| u64::from(register.size))
+        .sum();
+    if wires > Circuit::MAX_WIRES.into() {
+        return Err(DecodeError::Invalid("too many wires"));
+    }
+    Ok(registers)
 }
 
 fn text(reader: &mut Reader) -> Result<String, DecodeError> {

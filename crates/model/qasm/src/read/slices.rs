@@ -66,9 +66,18 @@ pub fn read_sliced_input(
 }
 
 /// The same for [`read_qasm`](super::read_qasm), with the `marks` of an outline.
-pub(crate) fn read_outline(source: &[u8], marks: &Basis) -> Result<Program<SlicedCircuit>> {
+pub(crate) fn read_outline(
+    source: &[u8],
+    marks: &Basis,
+    era: Era,
+) -> Result<Program<SlicedCircuit>> {
     let most_listed = Some(SlicedCircuit::MAX_LISTED_GATES);
-    let reading = read_packing(source, marks, Purpose::Circuit, (usize::MAX, most_listed))?;
+    let reading = read_packing(
+        source,
+        marks,
+        Purpose::Outline(era),
+        (usize::MAX, most_listed),
+    )?;
     Ok(sliced(reading.packed, reading.program))
 }
 

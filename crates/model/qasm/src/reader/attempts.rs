@@ -9,6 +9,7 @@ use super::reading::{Purpose, Reading};
 use super::values::needed_of;
 use super::{Aliasing, Reader};
 use crate::basis::Basis;
+use crate::body::KEEPING_MARK;
 use crate::era::Era;
 use crate::error::{QasmError, Result};
 use crate::integers::Integers;
@@ -16,6 +17,7 @@ use crate::lexer::{Cursor, Token, refuse_ambiguous_comments};
 use crate::limits::max_long_angle_bytes;
 use crate::registers::Registers;
 use crate::template::LowerError;
+use crate::verbatim::bodies::Opening;
 use crate::version::Version;
 
 pub(crate) fn read(
@@ -44,11 +46,17 @@ pub(crate) fn read_packing(
     refuse_ambiguous_comments(text)?;
     let text = text.trim_start_matches('\u{feff}');
     let mut cursor = Cursor::new(text);
-    if let Purpose::Phase(era) = purpose {
+    if let Purpose::Phase(era) | Purpose::Outline(era) = purpose {
         cursor.era = era;
     }
     let (stated, minor_version) = header(&mut cursor)?;
+    let is_marked = text[..cursor.start()].contains(KEEPING_MARK);
     let read_as = |version| {
+        let widest = match (version, cursor.era) {
+            (Version::Three, Era::Current) => Opening::All,
+            _ => Opening::None,
+        };
+        let mut opening = if is_marked { Opening::None } else { widest };
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
         let (mut may_be_brakets, mut nameless) = (true, Vec::new());
@@ -59,6 +67,8 @@ pub(crate) fn read_packing(
             let mut reader =
                 Reader::new(source, version, gate_set, tracks_phase, (room, most_listed));
             (reader.registers, reader.aliasing) = (registers, aliasing);
+            reader.opened.opening = opening;
+            reader.opened.is_refused = opening == Opening::None && (is_marked || opening < widest);
             reader.integers = Integers::new(may_be_brakets);
             reader.nameless.clone_from(&nameless);
             reader.values.needed_constants.clone_from(&needed_constants);
@@ -73,6 +83,8 @@ pub(crate) fn read_packing(
                 reader.registers.has_outgrown_everything() || reader.has_hidden_register;
             if reader.has_wrongly_copied_for_braket() {
                 (registers, may_be_brakets) = (Registers::default(), false);
+            } else if let Some(narrower) = reader.narrower_opening() {
+                (registers, opening) = (Registers::default(), narrower);
             } else if reader.registers.is_complete || !has_missed_a_register {
                 let stricter = reader.stricter_aliasing();
                 let placed = std::mem::take(&mut reader.values.placed_constants);
@@ -100,7 +112,7 @@ pub(crate) fn read_packing(
     };
     let [likely, other] = match stated {
         Some(version) => return read_as(version),
-        None if cursor.era == Era::Current && includes_stdgates(text) => {
+        None if cursor.era >= Era::Third && includes_stdgates(text) => {
             [Version::Three, Version::Two]
         }
         None => [Version::Two, Version::Three],

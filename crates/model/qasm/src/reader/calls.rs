@@ -26,7 +26,7 @@ impl<'a> Reader<'a> {
             return Err(cursor.error("a gate is too large for a piece"));
         }
         let recent = &mut self.recent[slot];
-        if cursor.era == Era::Current {
+        if cursor.era >= Era::Third {
             recent.template.dialect = self.dialect;
         }
         recent

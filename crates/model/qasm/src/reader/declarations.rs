@@ -53,7 +53,7 @@ impl<'a> Reader<'a> {
             || self.dialect == Dialect::Qibo && dialect.is_quantinuums()
         {
             let own = if is_qibos { Dialect::Qibo } else { dialect };
-            self.dialect = if cursor.era == Era::Current {
+            self.dialect = if cursor.era >= Era::Third {
                 own
             } else {
                 dialect
@@ -88,6 +88,8 @@ impl<'a> Reader<'a> {
         {
             self.disputed_name.get_or_insert((start, name));
         }
+        self.opened.has_redefined_a_gate |=
+            !self.opened.formals.is_empty() && self.scope.get(name).is_some();
         self.forget_calls_with(name);
         self.has_bits_named_as_a_gate |= self.registers.holds(name) == Some(Holds::Bits);
         let mut written = Arc::new(definition);

@@ -14,7 +14,7 @@ use crate::era::Era;
 use crate::error::Result;
 use crate::fences::Fences;
 use crate::formals::{Formals, Spelt};
-use crate::frame::{Findings, Frame, Manner, Program, Texts, Undefined};
+use crate::frame::{Bodies, Findings, Frame, Manner, Program, Texts, Undefined};
 use crate::lexer::{Cursor, Token};
 use crate::registers::Register;
 use crate::split::Split;
@@ -49,6 +49,7 @@ impl Reader<'_> {
         }
         let totals = self.registers.totals();
         let wires = totals[0] + totals[1] + u32::from(fences.has_variables);
+        let wires = wires + fences.formals;
         if wires > MAX_WIRES {
             let cause = format!("the file is over the limit of {MAX_WIRES} qubits and bits");
             return Err(cursor.error(cause));
@@ -96,12 +97,17 @@ impl Reader<'_> {
             ..std::mem::take(&mut self.split)
         });
         let pairs = std::mem::take(&mut fences.pairs).pairs;
+        let bodies = Bodies {
+            formals: std::mem::take(&mut self.opened.formals),
+            are_refused: self.opened.is_refused,
+            executions: std::mem::take(&mut fences.runs).finish(),
+        };
         let [mut statements, standard_statements] =
             fences.finish((&mut packed, &mut gates), totals);
         if dialect == Dialect::Braket && !self.scope.defines("cx") {
             // Lowering leaves such a fence where the library cannot express `cx`.
             for statement in statements.iter_mut().filter(|it| is_call_of_cx(it)) {
-                statement.replace_range(.."cx".len(), dialect.spelling("cx"));
+                *statement = statement.replacen("cx", dialect.spelling("cx"), 1);
             }
         }
         let texts = Texts {
@@ -152,6 +158,7 @@ impl Reader<'_> {
                 own_names,
             },
             findings,
+            bodies,
             undefined: Undefined::Known {
                 gates: self.scope.undefined_gates(),
                 has_include: self.has_include,

@@ -16,20 +16,9 @@ impl Reader<'_> {
         cursor: &mut Cursor,
         start: usize,
     ) -> Result<()> {
-        let integers = &mut self.integers;
-        let is_brakets = integers.may_be_brakets && self.dialect == Dialect::Braket;
-        let suspects = if is_brakets {
-            Suspects::Lowered
-        } else if integers.has_copied_gate {
-            Suspects::LoweredIntoCopies
-        } else {
-            return Ok(());
-        };
-        let types = &|name: &str| type_of(self.namespace.meaning(name));
-        if !(integers.gates).has_operation(cursor.taken_since(start), suspects, types) {
+        if !(self.integers).are_lost(cursor.taken_since(start), self.dialect, &self.namespace) {
             return Ok(());
         }
-        integers.has_copied_for_braket |= is_brakets;
         Err(cursor.not_flat("a gate computes with an integer argument"))
     }
 

@@ -114,7 +114,7 @@ impl<'a> Reader<'a> {
             tracks_phase,
             (self.room, None),
         );
-        reader.aliasing = self.aliasing;
+        (reader.aliasing, reader.opened.opening) = (self.aliasing, self.opened.opening);
         reader.nameless.clone_from(&self.nameless);
         reader.integers = self.integers.for_another_reading();
         if self.registers.is_complete {

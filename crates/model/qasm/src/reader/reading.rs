@@ -13,6 +13,7 @@ pub(crate) enum Purpose {
     Circuit,
     Input,
     Phase(Era),
+    Outline(Era),
     AsWritten,
     Extent,
     Natives,

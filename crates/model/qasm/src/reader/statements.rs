@@ -11,6 +11,7 @@ use crate::lexer::{Cursor, Token, same_text};
 use crate::registers::{Operand, rounds};
 use crate::statement::{Action, Statement, StatementReader, begins_with_bits};
 use crate::template::LowerError;
+use crate::verbatim::bodies::{Bodies, Opening};
 use crate::verbatim::{Copier, Copy};
 use crate::version::Version;
 
@@ -96,6 +97,7 @@ impl<'a> Reader<'a> {
             scope: &self.scope,
             symbols,
             pairs: &mut self.lowered.fences.pairs,
+            leaves_bodies: self.opened.opening > Opening::None,
         };
         let Some(action) = reader.action(cursor)? else {
             let statement = reader.statement(cursor)?;
@@ -131,12 +133,24 @@ impl<'a> Reader<'a> {
     pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let copy = self.copy(cursor)?;
         self.values.note(&copy.statement);
-        self.push_fence(cursor, copy.statement)
+        self.lowered.fences.runs.begin(copy.defined, &copy.called);
+        match copy.bodies.parts.is_empty() {
+            true => self.push_fence(cursor, copy.statement)?,
+            false => self.append_bodies(cursor, copy.bodies)?,
+        }
+        self.lowered.fences.runs.end();
+        Ok(())
     }
 
     pub fn copy(&mut self, cursor: &mut Cursor<'a>) -> Result<Copy<'a>> {
-        let pairs = &mut self.lowered.fences.pairs;
-        let copier = Copier::new(&mut self.registers, &self.scope, &mut self.namespace, pairs);
+        let copier = Copier::new(
+            &mut self.registers,
+            &self.scope,
+            &mut self.namespace,
+            &mut self.lowered.fences.pairs,
+            (&mut self.integers, self.dialect),
+            Bodies::new(self.opened.opening, self.lowered.fences.formals),
+        );
         let copy = copier.read(cursor).map_err(|error| cursor.locate(error))?;
         self.namespace.end_statement(cursor.taken());
         if let Some(name) = copy.declared {

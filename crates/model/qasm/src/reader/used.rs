@@ -3,6 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use crate::definition::Definition;
+use crate::registers::VARIABLES;
 use crate::template::Template;
 
 #[derive(Default)]
@@ -40,7 +41,7 @@ impl UsedQubits {
     pub fn finish(&self) -> [Vec<u32>; 2] {
         let busy = self.with_a_gate.difference(&self.with_a_kept_gate);
         [busy, self.with_a_phase.difference(&self.with_a_gate)].map(|qubits| {
-            let mut qubits = Vec::from_iter(qubits.copied());
+            let mut qubits = Vec::from_iter(qubits.copied().filter(|&it| it < VARIABLES));
             qubits.sort_unstable();
             qubits
         })

@@ -62,12 +62,12 @@ pub(super) fn needed_of<'a>(names: &FxHashSet<&'a str>, frame: &Frame) -> FxHash
 impl<'a> Reader<'a> {
     /// Whether the bits that are declared at `cursor` need a fence.
     pub(super) fn places_bits(&self, cursor: &Cursor) -> bool {
-        self.values.has_a_fence && cursor.era == Era::Current
+        self.values.has_a_fence && cursor.era >= Era::Third
     }
 
     /// The same for a constant.
     pub(super) fn places_a_constant(&self, cursor: &Cursor) -> bool {
-        self.lowered.fences.has_variables && cursor.era == Era::Current
+        self.lowered.fences.has_variables && cursor.era >= Era::Third
     }
 
     /// Notes the bits `name`, which have just been declared, and need no fence.
@@ -85,7 +85,9 @@ impl<'a> Reader<'a> {
     ) -> Result<()> {
         let head = format!("{annotations}{}", self.declaration_of(name));
         let mut statement = if has_value {
-            let mut statement = self.copy(cursor)?.statement;
+            let copy = self.copy(cursor)?;
+            self.lowered.fences.runs.begin(None, &copy.called);
+            let mut statement = copy.statement;
             statement.prepend(&head[..head.len() - name.len()]);
             statement
         } else {
@@ -103,7 +105,7 @@ impl<'a> Reader<'a> {
 
     /// Declares the bits so far before the value at `cursor`, which goes to the top.
     pub(super) fn hoist_bits(&mut self, cursor: &Cursor) {
-        if cursor.era == Era::Current {
+        if cursor.era >= Era::Third {
             let (names, texts): (FxHashSet<_>, Vec<_>) = self.values.plain_bits.drain(..).unzip();
             self.annotations
                 .retain(|(name, _)| !names.contains(&**name));

@@ -43,6 +43,7 @@ impl<'a> Copier<'_, 'a> {
             (self.parameters.as_ref()).is_some_and(|it| it.qubits.holds(name).is_some());
         self.pairs.pairs.has_unknown |= self.loops.has(name) || hides_qubits;
         self.namespace.declare(cursor, role)?;
+        (self.bodies.locals).extend(self.namespace.is_local(name).then_some(name));
         self.declared.get_or_insert(name);
         self.take(cursor)
     }
@@ -53,6 +54,7 @@ impl<'a> Copier<'_, 'a> {
             self.touch_everything();
         }
         if self.namespace.is_subroutine(name) {
+            self.called.push((name, self.times()));
             self.place_subroutine(cursor.clone());
         }
         let is_measured_into = self.copy.text.trim_end().ends_with("->");
@@ -74,9 +76,10 @@ impl<'a> Copier<'_, 'a> {
         if name == "durationof" {
             self.take(cursor)?;
             self.take(cursor)?;
-            cursor.nested(|cursor| self.block(cursor))?;
+            cursor.nested(|cursor| self.sealed(|copier| copier.block(cursor)))?;
             return self.take(cursor);
         }
+        self.touch_formals(cursor);
         if let Some(holds) = self
             .registers
             .holds(name)
@@ -92,6 +95,21 @@ impl<'a> Copier<'_, 'a> {
             return Err(cursor.refuse(format!("unknown name `{name}`")));
         }
         self.take(cursor)
+    }
+
+    /// In a subroutine that has a body, adds those of its qubits that the name at `cursor` can stand for.
+    fn touch_formals(&mut self, cursor: &Cursor<'a>) {
+        let (name, namespace) = (cursor.text(), &*self.namespace);
+        let Some(formals) = &mut self.bodies.formals else {
+            return;
+        };
+        if formals.holds(name).is_some() {
+            let names = &|name: &str| without_values(namespace, name);
+            let operand = formals.widest_operand(cursor.clone(), Holds::Qubits, names);
+            (self.copy.operands).push(operand.unwrap_or_else(|_| formals.all_formals()));
+        } else if self.registers.holds(name) == Some(Holds::Qubits) {
+            self.bodies.hold_all_wires();
+        }
     }
 
     pub(super) fn widest_operand(&mut self, cursor: &Cursor<'a>, holds: Holds) -> Result<Operand> {

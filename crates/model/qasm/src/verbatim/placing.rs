@@ -1,8 +1,10 @@
 //! Finds the pairs of qubits that the calls in a copied statement act on.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use regraft_circuit::real::Real;
+use rustc_hash::FxHashSet;
 
 use super::Copier;
 use super::lookahead::{skip_argument, skip_brackets};
@@ -38,6 +40,7 @@ impl<'a> Copier<'_, 'a> {
             self.pairs.pairs.has_unknown |= is_recursive;
             return;
         };
+        let is_repeated = Cell::new(false);
         let placed = self.place(&called.pairs, cursor, |registers, cursor, names| {
             let mut wires = Operands::new();
             cursor.accept(Token::OpenRound).then_some(())?;
@@ -50,13 +53,16 @@ impl<'a> Copier<'_, 'a> {
                 }
                 skip_argument(cursor)?;
             }
+            let distinct = FxHashSet::from_iter(wires.iter().map(|it| it.wire(0)));
+            is_repeated.set(is_repeated.get() || distinct.len() < wires.len());
             Some(wires)
         });
+        self.pairs.may_pass_a_qubit_twice |= is_repeated.get();
         self.pairs.pairs.has_unknown |= placed.is_none();
     }
 
     /// Reads modifiers and a name, as a gate that has the same pairs.
-    fn called_gate(&self, cursor: &mut Cursor<'a>) -> Option<Arc<Definition>> {
+    pub(super) fn called_gate(&self, cursor: &mut Cursor<'a>) -> Option<Arc<Definition>> {
         let mut modifiers = Vec::new();
         while self.gate_named(cursor.text()).is_none() {
             modifiers.push(match cursor.take() {

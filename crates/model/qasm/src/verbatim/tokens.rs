@@ -50,7 +50,7 @@ impl<'a> Copier<'_, 'a> {
             }
             Token::HardwareQubit => {
                 let operand = self.widest_operand(cursor, Holds::Qubits)?;
-                self.copy.operands.push(operand);
+                self.touch_global_wires([operand]);
             }
             _ => {}
         }

@@ -147,7 +147,7 @@ impl<'a> Body<'a> {
         for text in self.statements.to_mut() {
             if frame.manner.split.inner_barriers.contains(text) {
                 let size = text.split(',').count();
-                text.replace_range(.."barrier".len(), &format!("{stem}_{size}"));
+                *text = text.replacen("barrier", &format!("{stem}_{size}"), 1);
                 sizes.insert(size);
             }
         }

@@ -122,7 +122,12 @@ impl Joiner<'_> {
         let (mut own, mut waiting) = (FxHashSet::default(), FxHashSet::default());
         let mut due = FxHashSet::from_iter(&whole.parts);
         for (position, pending @ (gate, joined)) in self.pending.iter().enumerate() {
-            let measures = self.effects.at(&gate.op).is_some_and(|it| it.measures);
+            let effect = self.effects.at(&gate.op);
+            // The whole might come to stand inside the body.
+            if effect.is_some_and(|it| it.begins.is_some()) {
+                return false;
+            }
+            let measures = effect.is_some_and(|it| it.measures);
             let wires = if joined.is_empty() {
                 gate.wires()
             } else {

@@ -85,6 +85,8 @@ fn verdict_by(
     file: &[u8],
     (coupling, layout, zero): (&CouplingChoice, LayoutChoice, &ZeroList),
 ) -> anyhow::Result<Result<Valid, ProofError>> {
+    // The eras before the third differ in nothing else that is asked of a file here.
+    let late = era.max(Era::Third);
     let pairs_for = |program: &Program<SlicedCircuit>, lowering: &Library| {
         let pairs = coupling.for_input(program, lowering, text);
         pairs.map_err(|error| anyhow!("{}: {error}", input.display()))
@@ -99,9 +101,9 @@ fn verdict_by(
             layout: match (layout, coupling) {
                 (LayoutChoice::Keep, _) => LayoutTerms::Kept,
                 (_, CouplingChoice::Fixed(map)) if !is_directed => {
-                    LayoutTerms::Free(Some(map.undirected().into()))
+                    LayoutTerms::Free(Some(program.pairs_on(map).undirected().into()))
                 }
-                (_, CouplingChoice::Fixed(map)) => LayoutTerms::Free(Some(map.clone())),
+                (_, CouplingChoice::Fixed(map)) => LayoutTerms::Free(Some(program.pairs_on(map))),
                 _ => LayoutTerms::Free(pairs_for(&program, lowering)?.map(|it| it.required.into())),
             },
             is_on_a_map: matches!(coupling, CouplingChoice::Fixed(_)),
@@ -113,7 +115,7 @@ fn verdict_by(
     let read_output = |gates: &_| {
         let SlicedFile { program, phase, .. } = lower((output, result), gates, era)?;
         ensure!(
-            era == Era::Current || is_beyond_doubt([text, result, file], gates)?,
+            era >= Era::Third || is_beyond_doubt([text, result, file], gates)?,
             "{}: earlier releases read it otherwise",
             output.display()
         );
@@ -145,26 +147,26 @@ fn verdict_by(
     let lowering = lowering_for(&edition, accepted.proof);
     let program = &accepted.input.program;
     let pairs = pairs_for(program, &lowering)?;
+    let map = coupling.map().map(|it| program.pairs_on(it));
     let required = match (coupling, layout) {
-        (CouplingChoice::Fixed(map), LayoutChoice::Free) => Some(&**map),
+        (CouplingChoice::Fixed(_), LayoutChoice::Free) => map.as_deref(),
         (CouplingChoice::Auto | CouplingChoice::Input, _) if accepted.is_of_an_earlier_release => {
             None
         }
         _ => pairs.as_ref().map(|it| &it.required),
     };
     if let Some(required) = required
-        && let Some([a, b]) = first_run_against(required.directions(), result, library)?
+        && let Some([a, b]) = first_run_against(required.directions(), (result, late), library)?
     {
         return Ok(Err(ProofError::Direction(a, b)));
     }
-    let drops_directions = matches!((coupling, required), (CouplingChoice::Fixed(map), Some(it)) if it.directions() != map.directions());
+    let drops_directions =
+        matches!((&map, required), (Some(map), Some(it)) if it.directions() != map.directions());
     let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
     let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
-    let (directions, text) = match (coupling, layout, &accepted.verified.layout) {
+    let (directions, text) = match (&map, layout, &accepted.verified.layout) {
         // It is turned to the map where it lies, and so does not stand as it is written.
-        (CouplingChoice::Fixed(map), LayoutChoice::Free, None)
-            if map.directions().clone().and(&own) != own =>
-        {
+        (Some(map), LayoutChoice::Free, None) if map.directions().clone().and(&own) != own => {
             (on(map), None)
         }
         _ => (own, Some(text)),
@@ -179,7 +181,7 @@ fn verdict_by(
             program: output,
             vocabulary: gates,
             ..
-        } = read(result, edition.result_gates(), Era::Current)?;
+        } = read(result, edition.result_gates(), late)?;
         let verified = &mut accepted.verified;
         let cost = output.frame.written().cost(verified.after, gates.surplus);
         if verified.before == verified.after || is_no_dearer && cost != verified.after {
@@ -204,7 +206,7 @@ fn verdict_by(
 /// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
 /// be its `input`.
 fn is_beyond_doubt([input, result, file]: [&[u8]; 3], gates: &Basis) -> anyhow::Result<bool> {
-    let today = read(result, gates, Era::Current)?.program;
+    let today = read(result, gates, Era::Third)?.program;
     // The first era wrote a library's own `cp` under that name, even for Quantinuum.
     if gates.kind("cp").is_some() && eras_of(file).contains(&Era::First) {
         return Ok(true);
@@ -213,27 +215,28 @@ fn is_beyond_doubt([input, result, file]: [&[u8]; 3], gates: &Basis) -> anyhow::
         program.frame.matches(&today.frame)
             && compare_regions([program.circuit], today.circuit.clone()).is_ok()
     };
-    Ok(is_it(read(result, gates, Era::Second)?) || is_it(read(input, gates, Era::Current)?))
+    Ok(is_it(read(result, gates, Era::Second)?) || is_it(read(input, gates, Era::Third)?))
 }
 
 /// A pair that a `result` runs against `directions`, if each gate that it defines counts as its body.
 fn first_run_against(
     directions: &Directions,
-    result: &[u8],
+    (result, era): (&[u8], Era),
     library: &Library,
 ) -> anyhow::Result<Option<[u32; 2]>> {
     let gates = library.result_gates();
     if directions.is_empty() {
         return Ok(None);
     }
-    let against = WrittenDirections::read(result, gates)?.first_directed_gate_against(directions);
+    let against =
+        WrittenDirections::read(result, gates, era)?.first_directed_gate_against(directions);
     let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
     if against.is_none() || !gates.kinds().any(is_symmetric) {
         return Ok(against);
     }
     // The usual definition of a symmetric gate has directions that the device's own gate has not. So only
     // a result that calls other gates than the library's is held to its definitions.
-    let Program { circuit, frame } = read(result, gates, Era::Current)?.program;
+    let Program { circuit, frame } = read(result, gates, era)?.program;
     Ok(against.filter(|_| frame.written().gates < gates.cost_of(&circuit).gates as u64))
 }
 
@@ -257,7 +260,7 @@ fn reported_cost(
             program: declared,
             vocabulary: gates,
             ..
-        }) = read(text, lowering.result_gates(), Era::Current)
+        }) = read(text, lowering.result_gates(), input.frame.era())
         && let cost = lowering.result_gates().cost_of(&declared.circuit)
         && (lowering.respells(&gates)
             || lowering.may_lower_at_a_loss() && cost < unturned && keeps_to_them(&declared))

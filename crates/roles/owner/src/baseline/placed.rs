@@ -145,7 +145,7 @@ pub(super) fn stage_routed(
         layout: Some(placed.layout),
         success: original.success_of(&circuit, &frame),
         ..Figures::new(
-            Counts::of(&circuit, gates),
+            Counts::of(&circuit, gates, &frame),
             original.new_pairs_in(&start),
             summary,
         )

@@ -83,7 +83,7 @@ fn stage_source(target: &dyn Target, source: &Source) -> anyhow::Result<Option<P
     Ok(Some(Pair {
         circuit: file,
         proof,
-        figures: Figures::new(Counts::of(input, gates), 0, summary),
+        figures: Figures::new(Counts::of(input, gates, &declared.frame), 0, summary),
     }))
 }
 
@@ -138,7 +138,7 @@ fn stage_lowered(target: &dyn Target) -> anyhow::Result<Pair> {
     Ok(Pair {
         circuit: file,
         proof,
-        figures: Figures::new(Counts::of(circuit, gates), 0, summary),
+        figures: Figures::new(Counts::of(circuit, gates, &original.frame), 0, summary),
     })
 }
 

@@ -124,6 +124,8 @@ pub(crate) fn lower_piece(
         took: began.elapsed(),
         earlier: None,
         text_with_kept_calls: None,
+        text_with_bodies: None,
+        is_in_a_devices_gates: false,
         is_routed: true,
         max_depth: MaxDepth::Unbounded,
     })

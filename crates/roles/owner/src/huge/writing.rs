@@ -93,7 +93,11 @@ impl Row {
     ) -> anyhow::Result<Written> {
         let (original, pairs) = (self.original.clone(), Coupling::of_circuit(&result));
         refuse_direction(&original, &result)?;
-        let after = Counts::of(&result, original.checker.library().gate_set());
+        let after = Counts::of(
+            &result,
+            original.checker.library().gate_set(),
+            &original.frame,
+        );
         let new_pairs = pairs.pairs_beyond(self.prepare()?) as u64;
         drop((pairs, self.regions));
         let circuit = stage_checked(result, &original, path)?;
@@ -170,6 +174,10 @@ fn stage_source(original: &Original, path: &Path) -> anyhow::Result<Option<Writt
         circuit,
         proof,
         is_whole_proof: true,
-        figures: Figures::new(Counts::of(input, library.gate_set()), 0, summary),
+        figures: Figures::new(
+            Counts::of(input, library.gate_set(), &read.frame),
+            0,
+            summary,
+        ),
     }))
 }

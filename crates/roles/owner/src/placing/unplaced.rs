@@ -43,7 +43,7 @@ impl Unplaced {
         (is_routed, settled): (bool, MaxDepth),
         recipe: &Recipe,
     ) -> Self {
-        let map = recipe.coupling.map().cloned();
+        let map = recipe.coupling.map().map(|it| input.pairs_on(it));
         let fit = match &map {
             Some(map) if !is_routed || check_placed(map, &input.sliced_program()).is_err() => {
                 Fit::Off

@@ -1,0 +1,74 @@
+//! What a frame knows of its file's [bodies](crate::body).
+
+use std::ops::Range;
+
+use regraft_circuit::{Cost, GateSet, Gates};
+
+use super::Frame;
+use crate::body::begins_a_body;
+use crate::era::Era;
+use crate::nesting::Nesting;
+use crate::registers::Register;
+use crate::runs::Executions;
+
+/// All but their edges, which are statements.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Bodies {
+    /// The qubits of the subroutines that have one. Their wires come after that of the variables.
+    pub formals: Vec<Register>,
+    /// Whether a result must say that it has none, since it has blocks that would be read as bodies.
+    pub are_refused: bool,
+    pub executions: Executions,
+}
+
+impl Frame {
+    /// Whether some of its circuit's gates may be inside loops, conditions, boxes or subroutines.
+    pub fn has_bodies(&self) -> bool {
+        self.texts.statements.iter().any(|it| begins_a_body(it))
+    }
+
+    /// The era in which to read its file again, or a result of it, so that the same blocks are bodies.
+    pub fn era(&self) -> Era {
+        match self.has_bodies() {
+            true => Era::Current,
+            false => Era::Third,
+        }
+    }
+
+    /// The wires of its subroutines' own qubits, which stand for those that each call gives them.
+    pub fn formal_wires(&self) -> Range<u32> {
+        let size = |registers: &[Register]| registers.iter().map(|it| it.size).sum::<u32>();
+        let first = size(&self.registers) + 1;
+        first..first + size(&self.bodies.formals)
+    }
+
+    /// The two-qubit cost of one run of a `circuit` that has this `cost` in these `gates`, with the gates of its kept
+    /// statements. A `for` loop through known values counts once for each, and a subroutine once for each call.
+    pub fn two_qubit_executed(&self, circuit: &impl Gates, gates: &GateSet, cost: Cost) -> u64 {
+        let Executions { kept, times, .. } = &self.bodies.executions;
+        if times.is_empty() {
+            return kept.saturating_add_signed(cost.two_qubit);
+        }
+        let (effects, mut times) = (self.effects(), times.iter());
+        let (mut nesting, mut sum) = (Nesting::new(&effects, circuit.width()), *kept);
+        // By depth.
+        let mut turns = [1; 1 << u8::BITS];
+        circuit.each_gate(|gate| match nesting.step(gate) {
+            (depth, Some(effect)) if effect.begins.is_some() => {
+                turns[depth] = times.next().copied().unwrap_or(1);
+            }
+            (_, Some(effect)) if effect.ends => _ = times.next(),
+            (depth, _) => {
+                let cost = gates.cost(gate.op.kind).two_qubit as u64;
+                sum = sum.saturating_add(cost.saturating_mul(turns[depth]));
+            }
+        });
+        sum
+    }
+
+    /// How much of that is its `surplus`: see [`Vocabulary::surplus`](crate::Vocabulary::surplus).
+    pub fn executed_surplus(&self, surplus: u64) -> u64 {
+        let [written, executed] = self.bodies.executions.surplus;
+        (surplus.checked_sub(written)).map_or(0, |outside| outside.saturating_add(executed))
+    }
+}
