@@ -9,6 +9,6 @@ No line advises a deletion any more. A loss names the nodes that are away or ref
 
 **Not taken.** The voters could note a foreign log in their own surveys. That misses each node that the leader refuses, and each that has no log.
 
-**Cost.** A silent voter delays the exit by a second. Voters that restart forget the refusal, so `status` then says once more to start the node, which changes nothing in its folder.
+**Cost.** A silent voter delays the exit by up to 3 s. Voters that restart forget the refusal, so `status` then says once more to start the node, which changes nothing in its folder.
 
 **Test.** `a_job_that_only_a_refused_folder_holds_is_had_back_by_the_advice_of_status`, and `status_advises_to_delete_no_job_whose_rest_may_be_in_another_folder`.

@@ -13,8 +13,8 @@ use super::Ask;
 use crate::protocol::Call;
 use crate::{Host, NodeName};
 
-/// A silent voter delays the exit by this.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A voter that is too busy to answer delays the exit by this.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// How often `node` has joined, by this voter's log. A refusal holds until that changes.
 fn joins(controller: &Controller, node: &NodeName) -> Option<u64> {
@@ -23,9 +23,10 @@ fn joins(controller: &Controller, node: &NodeName) -> Option<u64> {
 }
 
 impl Host {
-    /// Stops, since its folder is from another history.
+    /// Stops, since its folder is from another history. Nobody need hear of one that stores nothing.
     pub(super) async fn stop_as_refused(&self, cause: &str) {
-        if let Some((network, controller)) = self.network().zip(self.controller()) {
+        let network = self.network().filter(|_| self.stores());
+        if let Some((network, controller)) = network.zip(self.controller()) {
             let own = controller.status().borrow().voters.clone();
             let contacts = own.into_iter().map(|it| it.address);
             let mut voters = BTreeSet::<NodeName>::new();

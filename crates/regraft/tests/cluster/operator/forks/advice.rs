@@ -69,7 +69,10 @@ fn status_advises_to_delete_no_job_whose_rest_may_be_in_another_folder() {
         restore(&cluster, node, (&cluster, "monday"));
         cluster.run(node)
     }));
-    start_to_be_refused(&cluster, "node4");
+    eventually("the others have heard of its group", || {
+        start_to_be_refused(&cluster, "node4");
+        (group.replicas().iter()).all(|node| group.folder(node).exists())
+    });
     succeed(&mut cluster.command(&["cluster", "recover"]));
     eventually("status names the job", || {
         advice(&cluster).contains(&format!("job {}", group.field("job")))
