@@ -33,6 +33,7 @@ sync took, and for at least 0.4 s, doubled with each failed election. That is at
 |---|--:|--:|--:|--:|
 | From a leader's death to three commits, median | 4.9 s | 7.3 s | 12.5 s | 21.5 s |
 | The longest | 6.1 s | 8.6 s | 18.7 s | 29.9 s |
+| With all but the truce, the median of three seeds | 4.6 s | 11.6 s | 31.1 s | Not run |
 
 ## A leader whose disk has stalled
 
@@ -61,3 +62,7 @@ Jobs of 2, 3 and 5 s that began as the leader was killed all succeeded. With a p
 **A wrong guess:** that any error of the transport would do. It calls a peer down after 1.5 s of silence, which would have made an election of each pause of that length.
 
 openraft does not renew a lease that was dropped. So after a false alarm that follower stands after 0.8 to 1.4 s for the rest of the term, and needs a majority of its like to win. Reads never rest on the lease.
+
+## Checks
+
+With the fixes switched off, each one's test fails. Narrow links and syncs of up to 4 s are now among the random faults, and 200 seeds with 468 and 442 of them lost nothing. The start-up check decides as before, so its model is unchanged.
