@@ -14,6 +14,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Cutting `search` into crates](cutting-search.md)
 - [Ending a search that no longer pays](min-gain.md)
 - [Routing by error rates](error-rates.md)
+- [Cirq and Qualtran](cirq.md)
 - [Past runs, up to `b029919`](past-runs.md)
 - [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)

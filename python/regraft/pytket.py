@@ -19,7 +19,6 @@ from pytket.circuit import (  # type: ignore[attr-defined]
 )
 from pytket.passes import BasePass, CustomPass
 from pytket.unit_id import Node, Qubit, UnitType
-from sympy import Add, Expr
 
 from regraft import _pytket_graph
 from regraft._exchange import (
@@ -36,6 +35,7 @@ from regraft._exchange import (
 from regraft._pytket_maps import can_rename, renaming_pass
 from regraft._pytket_spares import Names
 from regraft._results import Layout
+from regraft._symbols import as_sum, terms_of
 from regraft._zeros import zero_on_wires
 
 __all__ = ["RegraftPass", "optimize"]
@@ -189,7 +189,7 @@ def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | N
         return _rebuild(circuit, commands, sites(layout), layout)
 
     builder = Builder(
-        lambda linear: [_total(linear)],
+        lambda linear: [as_sum(linear)],
         _make_gate,
         _place,
         _move,
@@ -206,7 +206,7 @@ def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | N
     if is_unjudged and (result.n_gates > circuit.n_gates or result.depth() > circuit.depth()):
         return circuit, None
     own_phase = (circuit if rebased is None else rebased).phase
-    return result.add_phase(own_phase + _total(phase)), report.layout
+    return result.add_phase(own_phase + as_sum(phase)), report.layout
 
 
 def _lines(
@@ -347,13 +347,9 @@ def _head(exchange: Exchange[_Command], kind: OpType, *angles: Angle) -> str:
     return exchange.gate(_NAMES[kind], [exchange.linear(*_as_linear(each)) for each in angles])
 
 
-def _as_linear(angle: Angle) -> tuple[float, list[tuple[float, Angle]]]:
-    """The constant of `angle`, and its other terms with their numeric factors."""
-    if not isinstance(angle, Expr):
-        return _signed(float(angle)), []
-    constant, terms = angle.as_coeff_add(*angle.free_symbols)
-    factored = (term.as_coeff_Mul() for term in terms)
-    return _signed(float(constant)), [(float(factor), rest) for factor, rest in factored]
+def _as_linear(angle: Angle) -> Linear:
+    constant, terms = terms_of(angle)
+    return _signed(constant), terms
 
 
 def _signed(half_turns: float) -> float:
@@ -365,11 +361,6 @@ def _signed(half_turns: float) -> float:
     opposite = 4 - abs(signed)
     is_dyadic = (4 - opposite).as_integer_ratio()[0] < _SHORT_NUMERATOR
     return math.copysign(4 - (opposite if is_dyadic else Fraction(repr(opposite))), signed)
-
-
-def _total(linear: Linear) -> Angle:
-    constant, terms = linear
-    return Add(*(atom * factor for factor, atom in terms), constant or 0) if terms else constant
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Op:
