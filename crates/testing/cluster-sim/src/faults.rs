@@ -1,5 +1,7 @@
 //! What is done to the cluster. Anything goes that the [promises cover](crate::losses).
 
+mod spot;
+
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -66,6 +68,12 @@ pub enum Fault {
     ZoneLoss,
     /// Three holders of one group lose power, or are cut off together, until it has a successor.
     Outage,
+    /// A rented worker is taken away, with or without notice.
+    Reclaim,
+    /// So are all at once.
+    Exodus,
+    /// The same, in the last seconds of a job.
+    LastExodus,
 }
 
 impl Fault {
@@ -90,6 +98,9 @@ impl Fault {
         Self::Drain,
         Self::Destroy,
     ];
+
+    /// The kinds that need [rented workers](Scenario::rented_workers).
+    pub const OF_RENTING: [Self; 3] = [Self::Reclaim, Self::Exodus, Self::LastExodus];
 
     /// Whether every node's process goes on, and no other starts.
     pub(crate) fn keeps_processes(self) -> bool {
@@ -124,6 +135,7 @@ pub(crate) struct Nemesis {
     backups: BTreeMap<MachineId, Vec<Image>>,
     losses: Losses,
     is_lurking: bool,
+    market: spot::Market,
 }
 
 /// True about once in each `gap`, if it is asked at each step.
@@ -142,6 +154,7 @@ impl Nemesis {
             repairs: BTreeMap::new(),
             backups: BTreeMap::new(),
             is_lurking: false,
+            market: spot::Market::default(),
         }
     }
 
@@ -187,10 +200,11 @@ impl Nemesis {
 
     /// Changes which machines are in the cluster.
     fn change_members(&mut self, world: &mut World, fault: Fault, node: &NodeName) -> Result<()> {
-        let view = |node| self.shared.nodes[node].borrow_mut();
+        let view = |node: &NodeName| self.shared.nodes[node].borrow_mut();
         match fault {
             Fault::Join => {
-                let spare = self.with_fate(Fate::Spare);
+                let mut spare = self.with_fate(Fate::Spare);
+                spare.retain(|it| view(it).member.store);
                 return spare.first().map_or(Ok(()), |it| self.add_node(world, it));
             }
             Fault::Drain => {
@@ -215,6 +229,7 @@ impl Nemesis {
     pub fn step(&mut self, world: &mut World) -> Result<()> {
         self.repair_until(world, world.elapsed())?;
         self.switch_off_the_gone(world)?;
+        self.trade(world)?;
         let node = self
             .nodes
             .keys()
@@ -358,6 +373,9 @@ impl Nemesis {
                 return Ok(());
             }
             Fault::Outage => return self.outage(world),
+            Fault::Reclaim | Fault::Exodus | Fault::LastExodus => {
+                return self.reclaim(world, fault);
+            }
             Fault::Ambush => {
                 self.is_lurking = true;
                 return Ok(());

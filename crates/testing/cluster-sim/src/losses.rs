@@ -117,7 +117,7 @@ impl Losses {
             }
             Fault::Drain => is_member && staying > 5,
             Fault::ZoneLoss => {
-                fates().all(|it| it.0 != Fate::Gone)
+                fates().all(|it| it != (Fate::Gone, true))
                     && voters == 9
                     && history
                         .control

@@ -59,12 +59,19 @@ async fn serve(shared: &Shared, member: &Member, disk: PathBuf) -> Result<()> {
         view,
     );
     view.borrow_mut().host = Some(host.0.clone());
-    regraft_service::serve(&host.0, threads)?;
+    let serving = regraft_service::serve(&host.0, threads)?;
     let mut takeovers = 0;
     loop {
         tokio::select! {
             cause = host.0.stopped() => bail!("it has stopped: {cause}"),
             () = sleep(STATUS_GAP) => {}
+        }
+        if view.borrow().has_notice {
+            view.borrow_mut().status = None;
+            serving.leave(&host.0).await;
+            shared.count("workers gone with notice", 1);
+            view.borrow_mut().fate = Fate::Gone;
+            return Ok(());
         }
         if shared.has_late_commands.take() {
             finish_as_deposed_owner(shared, &host.0);

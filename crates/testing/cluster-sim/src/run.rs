@@ -26,6 +26,8 @@ const FOUNDING: Duration = Duration::from_secs(20);
 
 /// So many more storing machines may join.
 const SPARE_MACHINES: usize = 2;
+/// A rented worker is replaced so often at most.
+const NAMES_A_WORKER: usize = 8;
 
 /// How a run has gone.
 pub struct Outcome {
@@ -43,7 +45,7 @@ pub fn simulate(scenario: &Scenario) -> Result<Outcome> {
     let mut world = World::new(scenario.seed, scenario.longest_latency)?;
     write_quick_keys(world.shared_folder())?;
     let members = members(scenario);
-    let listed = members[..members.len() - SPARE_MACHINES].to_vec();
+    let listed = members[..scenario.storing_nodes + scenario.searching_nodes].to_vec();
     let cluster = Cluster::plan(world.shared_folder(), listed, false)?
         .repairing_after(Some(scenario.repair_after));
     cluster.write()?;
@@ -98,9 +100,11 @@ pub fn simulate_many(seeds: Range<u64>, run: impl Fn(u64) + Sync) {
 }
 
 fn members(scenario: &Scenario) -> Vec<Member> {
+    let owned = scenario.storing_nodes + scenario.searching_nodes + SPARE_MACHINES;
     let member = |number| {
-        let (host, store) = (format!("node{number}"), number >= scenario.searching_nodes);
-        let threads = random_range(usize::from(number < 3)..=2);
+        let store = (scenario.searching_nodes..owned).contains(&number);
+        let host = format!("node{number}");
+        let threads = random_range(usize::from(number < 3 || number >= owned)..=2);
         Member {
             name: host.parse().expect("it is a plain name"),
             host,
@@ -112,9 +116,7 @@ fn members(scenario: &Scenario) -> Vec<Member> {
             threads: Some(threads).filter(|&threads| threads > 0),
         }
     };
-    Vec::from_iter(
-        (0..scenario.storing_nodes + scenario.searching_nodes + SPARE_MACHINES).map(member),
-    )
+    Vec::from_iter((0..owned + NAMES_A_WORKER * scenario.rented_workers).map(member))
 }
 
 fn run(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<()> {
@@ -126,6 +128,7 @@ fn run(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<()
     for member in shared.cluster.members() {
         nemesis.add_node(world, &member.name)?;
     }
+    nemesis.rent_workers();
     let step = |world: &mut World| {
         world.step()?;
         shared

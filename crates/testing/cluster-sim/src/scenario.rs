@@ -18,6 +18,8 @@ pub struct Scenario {
     pub storing_nodes: usize,
     /// How many more only search.
     pub searching_nodes: usize,
+    /// How many more are rented at a time.
+    pub rented_workers: usize,
     /// Whether they stand in three zones.
     pub has_zones: bool,
     /// How long one is silent before its seats move.
@@ -61,8 +63,9 @@ impl Scenario {
             faults.retain(|_| random.random());
             faults.extend([Fault::Outage; 2]);
         }
-        Self {
+        let mut scenario = Self {
             seed,
+            rented_workers: 0,
             storing_nodes: match faults.contains(&Fault::Destroy) && random.random() {
                 _ if loses_zone || has_outage => 9,
                 true => random.random_range(8..=9),
@@ -82,6 +85,11 @@ impl Scenario {
             longest_fault,
             longest_latency,
             longest_sync,
+        };
+        if random.random_ratio(1, 4) {
+            scenario.rented_workers = random.random_range(1..=3);
+            scenario.faults.extend(Fault::OF_RENTING);
         }
+        scenario
     }
 }

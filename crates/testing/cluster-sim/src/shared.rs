@@ -58,6 +58,8 @@ pub(crate) struct NodeView {
     pub status: Option<NodeStatus>,
     /// Whether its disk is failing.
     pub may_stop: bool,
+    /// Whether it has been told that its machine is to be taken away.
+    pub has_notice: bool,
 }
 
 impl Shared {
@@ -72,6 +74,7 @@ impl Shared {
             started: Duration::ZERO,
             status: None,
             may_stop: false,
+            has_notice: false,
         };
         Self {
             nodes: members
@@ -134,17 +137,19 @@ impl Shared {
     /// Why the cluster is not yet as if no fault had struck, unless it is.
     pub fn unrest(&self) -> Option<String> {
         let unready = self.nodes.iter().find_map(|(node, view)| {
-            let NodeView { fate, status, .. } = &*view.borrow();
-            let is_ready = status.as_ref().is_some_and(NodeStatus::is_ready);
+            let view = view.borrow();
+            let NodeView { fate, status, .. } = &*view;
+            let is_ready = status.as_ref().is_some_and(NodeStatus::is_ready) && !view.has_notice;
             (*fate == Fate::Leaving || *fate == Fate::Member && !is_ready)
                 .then(|| format!("{node} is {fate:?}: {}", ailments(status.as_ref())))
         });
         let is_as_it_should_be = |state: &State| {
             self.nodes.iter().all(|(node, view)| {
-                let is_up = state
+                // A worker that has gone must be no member at all.
+                let is_counted = state
                     .node_named(node.as_str())
-                    .is_some_and(|it| state.nodes()[&it].is_up());
-                is_up == (view.borrow().fate == Fate::Member)
+                    .is_some_and(|it| state.nodes()[&it].is_up() || !view.borrow().member.store);
+                is_counted == (view.borrow().fate == Fate::Member)
             })
         };
         let is_quiet = self.is_calm.get() && self.control(is_as_it_should_be) == Some(true);

@@ -89,6 +89,29 @@ fn a_cluster_is_founded_once_whatever_strikes_meanwhile() {
     });
 }
 
+#[test]
+fn workers_that_come_and_go_break_no_promise_and_leave_no_trace() {
+    let total = Mutex::new(Tally::new());
+    simulate_many(0..4, |seed| {
+        let scenario = Scenario {
+            storing_nodes: 5,
+            rented_workers: 3,
+            faults: regraft_cluster_sim::Fault::OF_RENTING.into(),
+            stormy: Duration::from_secs(20),
+            fault_gap: Duration::from_secs(2),
+            longest_fault: Duration::from_secs(3),
+            ..Scenario::of(seed)
+        };
+        let outcome = simulate(&scenario).unwrap();
+        outcome.verdict.unwrap();
+        total.lock().extend(outcome.tally);
+    });
+    let total = total.into_inner();
+    for event in ["workers gone with notice", "workers gone without notice"] {
+        assert!(total.contains_key(event), "{total:#?}");
+    }
+}
+
 #[cfg(debug_assertions)]
 mod planted {
     use std::time::Duration;
@@ -104,6 +127,7 @@ mod planted {
             fault_gap: Duration::from_secs(1 + longest_s / 50),
             longest_latency: Duration::from_millis(100),
             longest_sync: Duration::from_millis(80),
+            rented_workers: 0,
             ..Scenario::of(seed)
         }
     }
