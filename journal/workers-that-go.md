@@ -34,6 +34,14 @@ A node took in seven copies at a time, and the leader plans twice a second. A co
 the size of the first is a guess, and the second begins anew if it waits in line for 20 s.
 
 Six nodes on four cores of a busy server, with 2,500 kept jobs and `--repair-after 5s`, in a test build: a dead node's 3,932 replicas were repaired in 32 and 34 s, where it had taken 230 s.
-The planner is no longer the limit. The cores are: a replica costs the five nodes 20 ms in all, three fifths of it in the kernel, and no function of ours has over 3%.
+On all 32 cores, under a load of 85 from other programs, it took 25 s. The aim was 20.
+
+The planner is no longer the limit. A replica costs the five nodes 20 ms of processor time in all, three fifths of it in the kernel, and no function of ours has over 3%. That is the limit on four cores.
+On more it is probably that a node copies 16 logs at a time, however small. That was not tried.
 
 Start-up was not changed. The same cluster is whole 2.2 s after one restart and 4.6 s after a blackout, with the 1.2 s that `status` takes.
+
+## The first spot night
+
+With these changes alone, and owners still judged by their heartbeats: six workers on four busy cores, 12 circuits of 40,000 gates in all, and 40 s for the night. Eight results were final and on time, and the last came at 43.6 s.
+A stalled or cut owner kept its circuits for up to 37 s, and 6% more gates were left than in a calm night. Of three nights of 20 s with no stall or cut, the two that lost a zone in the last seconds were 1.5 and 4.9 s late.

@@ -314,6 +314,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [A small file that expands ended a long job at once](batch-ends-at-once.md)
 - [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
 - [Stalled files and late work ignored `--time` and signals](client-waits-without-deadline.md)
+- [Dead workers slowed every takeover, and then kept new nodes out](dead-workers-stayed-members.md)
 - [Ctrl-C gave up on a cluster that was still answering](ctrl-c-gave-up-on-a-sound-cluster.md)
 - [A short job ended stale because its client was far away](far-client-ends-stale.md)
 - [The wait for the output folder's lock had no end](folder-lock-hang.md)
