@@ -32,8 +32,6 @@ pub struct Health {
     pub early_purges: Vec<EarlyPurge>,
     /// The imported groups that have a spare, each with that.
     pub spares: Vec<(GroupId, GroupId)>,
-    /// How many cores the running jobs can keep busy.
-    pub wanted_cores: u64,
 }
 
 /// With fewer gates than this each, workers' tiles overlap and they redo each other's gain.
@@ -57,6 +55,11 @@ fn wanted_cores(job: &Job) -> u64 {
 }
 
 impl State {
+    /// How many cores the running jobs can keep busy.
+    pub fn wanted_cores(&self) -> u64 {
+        self.jobs().values().map(wanted_cores).sum()
+    }
+
     /// How the groups stand.
     pub fn health(&self) -> Health {
         let storing = || self.nodes().values().filter(|it| it.keeps_seats());
@@ -80,7 +83,6 @@ impl State {
                 .cloned()
                 .collect(),
             spares: self.spares().collect(),
-            wanted_cores: self.jobs().values().map(wanted_cores).sum(),
             ..Health::default()
         };
         for (&id, group) in self.groups() {

@@ -89,7 +89,7 @@ fn node_readings(status: &NodeStatus) -> [Reading; 9] {
 
 /// Only the leader has those of the whole cluster.
 #[rustfmt::skip]
-fn control_readings(ControlStatus { log, health, .. }: &ControlStatus) -> Vec<Reading> {
+fn control_readings(ControlStatus { log, health, wanted_cores, .. }: &ControlStatus) -> Vec<Reading> {
     let votes = matches!(log.role, Role::Leader | Role::Follower);
     let mut readings = vec![
         Reading::gauge("control_leader", "1 if the node leads control.", (log.role == Role::Leader).into()),
@@ -102,7 +102,7 @@ fn control_readings(ControlStatus { log, health, .. }: &ControlStatus) -> Vec<Re
         Reading::gauge("groups_without_majority", "Groups that cannot save.", health.groups_without_majority as f64),
         Reading::gauge("groups_in_one_zone", "Groups with most replicas in one zone.", health.groups_in_one_zone as f64),
         Reading::gauge("repairs", "Replicas that are being copied.", health.repairs as f64),
-        Reading::gauge("wanted_cores", "Cores that the running jobs can keep busy.", health.wanted_cores as f64),
+        Reading::gauge("wanted_cores", "Cores that the running jobs can keep busy.", *wanted_cores as f64),
         Reading::gauge("lacking_zones", "Zones with no storing node up.", health.lacking_zones.len() as f64),
     ]));
     readings

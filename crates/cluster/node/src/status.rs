@@ -98,6 +98,8 @@ pub struct ControlStatus {
     pub jobs: std::collections::BTreeSet<String>,
     /// How the cluster's groups stand, if it leads.
     pub health: Option<regraft_control::Health>,
+    /// How many cores the running jobs can keep busy, likewise.
+    pub wanted_cores: u64,
     /// The nodes that have told it that their folders are from another history, and have not joined since.
     pub refused: std::collections::BTreeSet<crate::NodeName>,
 }

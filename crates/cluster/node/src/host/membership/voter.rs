@@ -175,7 +175,10 @@ impl Host {
                 status.jobs = controller.glance(ids).unwrap_or_default();
             }
             match status.log.role {
-                Role::Leader => status.health = controller.glance(State::health),
+                Role::Leader => {
+                    status.health = controller.glance(State::health);
+                    status.wanted_cores = controller.glance(State::wanted_cores).unwrap_or(0);
+                }
                 Role::Foreign => status.obstacle = Some(OUTNUMBERED.into()),
                 _ => {}
             }
