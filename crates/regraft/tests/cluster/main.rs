@@ -27,3 +27,4 @@ mod store;
 mod unsearched;
 mod upgrade;
 mod ways_out;
+mod zeros;

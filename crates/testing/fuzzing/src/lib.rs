@@ -17,6 +17,7 @@ mod sample;
 mod script;
 mod stored;
 mod text;
+mod zeros;
 
 /// One parser or decoder, and its properties.
 pub struct Target {
@@ -48,6 +49,8 @@ pub const TARGETS: &[Target] = targets![
     proofs::proof: proof_seeds,
     proofs::carry: carry_seeds,
     proofs::verdict: verdict_seeds,
+    zeros::zeros: zeros_seeds,
+    zeros::zero_list: zero_list_seeds,
     replica::request: request_seeds,
     replica::response: response_seeds,
     lease::lease: lease_seeds,
