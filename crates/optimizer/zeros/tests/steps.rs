@@ -261,6 +261,33 @@ fn a_statement_that_only_looks_like_a_diagonal_gate_loses_a_value() {
 }
 
 #[test]
+fn an_opaque_gate_with_the_name_of_a_diagonal_one_loses_a_value() {
+    let mut case = Case::new("0", "");
+    let text = "OPENQASM 2.0; opaque z a; qreg q[2]; creg c[1]; if(c==1) z q[0]; CX q[0],q[1];";
+    case.input = read_qasm(text.as_bytes(), case.library.gate_set()).unwrap();
+    assert_eq!(case.two_qubit(), 1);
+}
+
+#[test]
+fn nothing_is_known_inside_or_after_a_body_that_touches_a_qubit() {
+    for (head, reset) in [
+        ("for int i in [0:1]", ""),
+        ("if (c[0])", "reset q[0];"),
+        ("while (c[0])", "reset q[0]; barrier q[0];"),
+    ] {
+        let body =
+            format!("{head} {{ {reset} cx q[0],q[1]; h q[1]; cx q[0],q[1]; x q[0]; {reset} }}");
+        let text = format!(
+            "OPENQASM 3.0; include \"stdgates.inc\"; qubit[4] q; bit[1] c; {body} cx q[0],q[1]; cx q[2],q[3];"
+        );
+        let mut case = Case::new("0,2,resets", "");
+        case.input = read_qasm(text.as_bytes(), case.library.gate_set()).unwrap();
+        assert!(case.input.frame.has_bodies());
+        assert_eq!(case.two_qubit(), 3, "{head}");
+    }
+}
+
+#[test]
 fn stretches_must_hold_each_gate_once_and_in_the_order_of_each_wire() {
     let case = Case::new("0", "h q[0]; cx q[0],q[1]; x q[2];");
     let holds = |stretches: &[&[[u32; 2]]]| {

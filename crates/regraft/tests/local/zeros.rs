@@ -145,6 +145,28 @@ fn syndrome_extraction_keeps_its_gates_though_all_its_checks_are_constant() {
 }
 
 #[test]
+fn zeros_are_used_around_a_body_whether_or_not_its_qubits_move() {
+    let desk = Desk::new();
+    let head = "OPENQASM 3.0; include \"stdgates.inc\"; qubit[3] q; qubit[2] anc; bit[1] c;";
+    let body = "c[0] = measure q[0]; if (c[0]) { cx q[0],q[1]; t q[1]; cx q[0],q[1]; }";
+    desk.write("a.qasm", &[head, BODY, body].concat());
+    desk.write("map", "0 1\n1 2\n2 3\n3 4\n");
+    for terms in ["", "--layout free --coupling map"] {
+        optimize(
+            &desk,
+            "out",
+            &format!("--force --tries 20k --zero anc {terms}"),
+        );
+        assert_eq!(
+            verdict(&desk, "out", &format!("--zero anc {terms}")),
+            Some(0)
+        );
+        let refusal = stderr(&desk.run(&format!("verify a.qasm out/a.qasm out/a.proof {terms}")));
+        assert!(refusal.contains("only with --zero 3-4"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_manifest_gives_each_circuit_its_zeros_for_optimize_and_for_verify() {
     let desk = Desk::new();
     let mut manifest = String::new();

@@ -64,7 +64,8 @@ pub fn verdict(
             current,
             Err(_) | Ok(Err(ProofError::OtherInput | ProofError::Frame))
         );
-        let earlier = may_be_earlier.then(|| verdicts.find(|it| matches!(it, Ok(Ok(_)))));
+        let is_its_era = |it: &_| matches!(it, Ok(Ok(_) | Err(ProofError::Assumes(_))));
+        let earlier = may_be_earlier.then(|| verdicts.find(is_its_era));
         earlier.flatten().unwrap_or(current)
     };
     let latest = by(&libraries[0]);
