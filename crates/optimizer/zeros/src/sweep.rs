@@ -46,13 +46,14 @@ fn bind(left: &[Pattern], ahead: &[Ahead]) -> Option<Wires> {
 fn spoils_a_mirror(own: &ZeroRule, wires: Wires, (graph, ahead): (&Graph, &[Ahead])) -> bool {
     let (rule, target) = (&own.rule, own.known[0].wire);
     let is_on = |gate: &Pattern, wire| gate.wires().contains(&wire);
-    let turn = rule.left.iter().find(|it| it.angle.constant != 0);
-    let mut left = rule.left.iter().zip(ahead.iter().rev());
-    let last = left.rfind(|it| is_on(it.0, target)).and_then(|it| it.1.1);
-    let [target, controls @ ..] = [0, 1, 2].map(|it| wires[(usize::from(target) + it) % 3]);
-    (0..3).all(|wire| rule.right.iter().any(|it| is_on(it, wire)))
-        && (last.zip(turn))
-            .is_some_and(|(at, rz)| graph.may_be_undone(at, target, controls, rz.kind))
+    let may_be_undone = || {
+        let rz = rule.left.iter().find(|it| it.angle.constant != 0)?.kind;
+        let last = rule.left.iter().rposition(|it| is_on(it, target))?;
+        let position = ahead[ahead.len() - 1 - last].1?;
+        let [target, controls @ ..] = [0, 1, 2].map(|it| wires[(usize::from(target) + it) % 3]);
+        Some(graph.may_be_undone(position, target, controls, rz))
+    };
+    (0..3).all(|wire| rule.right.iter().any(|it| is_on(it, wire))) && may_be_undone() == Some(true)
 }
 
 impl<'a> Sweep<'a> {

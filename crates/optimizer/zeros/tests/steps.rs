@@ -331,7 +331,8 @@ fn held_gates_stay_and_nothing_is_known_of_their_qubits() {
 fn values_pass_from_one_stretch_of_a_long_circuit_to_the_next() {
     let mut case = Case::new("0", "x q[0]; h q[1]; cx q[0],q[1];");
     let gates = &mut case.input.circuit.gates;
-    gates.splice(1..1, vec![gates[1].clone(); Stretch::MAX_GATES]);
+    // Each is a step, so a pass that is quadratic in those would never end.
+    gates.splice(1..1, vec![gates[0].clone(); Stretch::MAX_GATES]);
     let reduced = case.found().unwrap().program.circuit;
     assert_eq!(reduced.whole().gates.last().unwrap().op.kind, Kind(1));
     assert_eq!(reduced.size(), case.input.circuit.size());
