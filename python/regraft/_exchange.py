@@ -10,6 +10,10 @@ or a reset follows a real one, by which the program orders measurements and find
 extraction. It takes what is in a `box` to have gates of its own, so each of these is boxed if its
 operation has gates.
 
+The program knows nothing of a qubit after a delay. So with `zero`, a reset's is followed by another
+real one, and a conditioned diagonal gate goes as such, with its number in the condition. Classical
+wires are then bits.
+
 A long circuit repeats its lines, and their two halves even more. So each distinct gate, list of
 wires and line is converted once, in both directions, and the rest are looked up.
 """
@@ -52,6 +56,7 @@ _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
 _MARK = "box { x"
 _STAND_INS = ("m[", "reset ", "box { m[", "box { reset ", _MARK)
 _DELAY = re.compile(r"delay\[(\d+)dt\] ?([^;]*;)")
+_DIAGONAL = re.compile(r"(\d+) >= 0\) c?z ([^;]*;)")
 _DECIMAL = re.compile(r"-?[\d.]+(?:e-?\d+)?")
 _TERM = re.compile(r"[+-]?(?:e-|[^+-])+")
 _FACTOR = re.compile(r"([*/]?)([^*/]+)")
@@ -204,8 +209,9 @@ class Exchange(Generic[Operation]):
         self._expressions: list[Angle] = []
         self._kept: list[Operation] = []
         self._is_free = options.get("layout") == "free"
+        self.has_zeros = bool(options.get("zero"))
         self.needs_all_gates = self.has_map or self._is_free
-        # With a free layout: the qubits of each kept operation, and the classical wires.
+        # With a free layout or zeros: the qubits of each kept operation, and the classical wires.
         self._kept_on: list[list[Hashable]] = []
         self._bits: dict[Hashable, str] = {}
         self._in_half_turns = in_half_turns
@@ -247,9 +253,8 @@ class Exchange(Generic[Operation]):
         """
         # A statement needs a wire, so operations that have none share a spare one.
         wires, head = [*wires] or [()], ""
-        if self._is_free:
-            others = (wire for wire in wires if wire not in self._wires)
-            bits = [self._bits.setdefault(wire, f"w[{len(self._bits)}]") for wire in others]
+        if self._is_free or self.has_zeros:
+            bits = self._bits_among(wires)
             head = f"if ({' && '.join(bits)})" if bits else ""
             wires = [wire for wire in wires if wire in self._wires]
             self._kept_on.append(wires)
@@ -268,6 +273,20 @@ class Exchange(Generic[Operation]):
         marked = acted_on if self.has_map and self._is_free else ()
         return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in marked) + line
 
+    def keep_diagonal(
+        self, operation: Operation, wires: Iterable[Hashable], qubits: Sequence[Hashable]
+    ) -> str:
+        """As `keep`, if it `has_zeros`, for a conditioned `cz` on these `qubits`, or a conditioned
+        diagonal gate on one. Their known values outlast that."""
+        condition = " && ".join([*self._bits_among(wires), f"{len(self._kept)} >= 0"])
+        self._kept.append(operation)
+        self._kept_on.append([*qubits])
+        return f"if ({condition}) {'cz' if len(qubits) == 2 else 'z'}{self.operands(qubits)}"
+
+    def _bits_among(self, wires: Iterable[Hashable]) -> list[str]:
+        others = (wire for wire in wires if wire not in self._wires)
+        return [self._bits.setdefault(wire, f"w[{len(self._bits)}]") for wire in others]
+
     def measure(self, qubit: Hashable, *, is_inside: bool) -> str:
         """The line that goes before that of a kept operation which measures `qubit`. One that
         `is_inside` a larger operation may be in any basis."""
@@ -279,9 +298,8 @@ class Exchange(Generic[Operation]):
         return _line(f"reset {self._wires[qubit]};", is_boxed=is_inside)
 
     def known_zero(self, qubit: Hashable) -> str:
-        """The line that goes after that of a plain reset. The program knows nothing of a qubit
-        after a delay, which may stand for anything."""
-        return self.reset(qubit, is_inside=False) if self._options.get("zero") else ""
+        """The line that goes after that of a plain reset."""
+        return self.reset(qubit, is_inside=False) if self.has_zeros else ""
 
     def run(
         self,
@@ -369,7 +387,7 @@ class Exchange(Generic[Operation]):
 
         @cache
         def operations(line: str) -> list[Operation]:
-            if delay := _DELAY.search(line):
+            if delay := _DELAY.search(line) or _DIAGONAL.search(line):
                 kept = self._kept[number := int(delay[1])]
                 if report.layout is None or not (old := self._kept_on[number]):
                     return [kept]

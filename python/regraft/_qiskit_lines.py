@@ -11,6 +11,7 @@ from qiskit.circuit import (
     ContinueLoopOp,
     ControlFlowOp,
     Gate,
+    IfElseOp,
     Instruction,
     InverseModifier,
     Measure,
@@ -38,6 +39,7 @@ _NAMES = {name: name for name in _SAME_NAME.split()} | {
     "mcx": "c3x",
     "rcccx": "rc3x",
 }
+_DIAGONAL = ("cz", "z", "s", "sdg", "t", "tdg")
 
 
 def lines_of(
@@ -94,9 +96,21 @@ def lines_of(
             if directions is not None and node.is_control_flow():
                 pairs = _turned(pairs, dag, directions)
             kept = CircuitInstruction(operation, qubits, node.cargs)
-            yield exchange.keep(kept, wires, pairs, _acted_on(operation, qubits))
+            if exchange.has_zeros and _is_diagonal(operation):
+                yield exchange.keep_diagonal(kept, wires, next(pairs, qubits))
+            else:
+                yield exchange.keep(kept, wires, pairs, _acted_on(operation, qubits))
             if isinstance(operation, Reset):
                 yield exchange.known_zero(qubits[0])
+
+
+def _is_diagonal(operation: Operation) -> bool:
+    """Whether it is a condition with just one diagonal gate, on all its qubits."""
+    if not isinstance(operation, IfElseOp) or [len(it) for it in operation.blocks] != [1]:
+        return False
+    (step,) = operation.blocks[0].data
+    is_whole = len(step.qubits) == operation.num_qubits
+    return is_whole and step.is_standard_gate() and step.name in _DIAGONAL
 
 
 def _turned(

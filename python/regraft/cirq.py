@@ -18,6 +18,8 @@ from regraft._zeros import zero_on_wires
 
 __all__ = ["OptimizedBloq", "optimize", "optimize_bloq"]
 
+_DIAGONAL = (cirq.CZ, cirq.Z, cirq.S, cirq.S**-1, cirq.T, cirq.T**-1)
+
 
 def optimize(
     circuit: cirq.AbstractCircuit,
@@ -161,6 +163,13 @@ def _head(exchange: Exchange[cirq.Operation], name: str, angles: list[Angle]) ->
 def _keep(exchange: Exchange[cirq.Operation], operation: cirq.Operation) -> str:
     qubits, bare = operation.qubits, operation.untagged
     keys = sorted({*cirq.measurement_key_objs(operation), *cirq.control_keys(operation)})
+    is_conditioned = isinstance(bare, cirq.ClassicallyControlledOperation)
+    if (
+        exchange.has_zeros
+        and is_conditioned
+        and bare.without_classical_controls().gate in _DIAGONAL
+    ):
+        return exchange.keep_diagonal(operation, keys, qubits)
     is_reset = isinstance(bare.gate, cirq.ResetChannel)
     is_plain = is_reset or isinstance(bare.gate, cirq.MeasurementGate | cirq.WaitGate)
     before = "".join(_effects(exchange, bare, is_inside=not is_plain))

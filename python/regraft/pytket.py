@@ -63,6 +63,8 @@ _DEVICE_REGISTERS = {"node", "gridNode", "ringNode"}
 # What spans qubits without coupling them. By name, since not every pytket has them all.
 _UNCOUPLED = {"Barrier", "NPhasedX", "TwinPhasedX"}
 
+_DIAGONAL = {OpType.CZ, OpType.Z, OpType.S, OpType.Sdg, OpType.T, OpType.Tdg}
+
 _ENTANGLERS = {OpType.XXPhase, OpType.YYPhase, OpType.ZZPhase}
 
 _PLAIN = "H X Y Z S Sdg T Tdg V Vdg SX SXdg CX CY CZ CH CS CSdg CSX ECR SWAP ZZMax CCX CSWAP BRIDGE"
@@ -266,6 +268,8 @@ def _lines_of_commands(commands: Iterable[_Command], exchange: Exchange[_Command
 
 
 def _keep(exchange: Exchange[_Command], op: Op, units: Sequence[UnitID], group: str | None) -> str:
+    if exchange.has_zeros and isinstance(op, Conditional) and op.op.type in _DIAGONAL:
+        return exchange.keep_diagonal((op, units, group), units, units[op.width :])
     is_gate = op.type not in (OpType.Barrier, OpType.Measure, OpType.Reset)
     acted_on = (unit for unit in units if is_gate and unit.type == UnitType.qubit)
     line = exchange.keep((op, units, group), units, _coupled(op, units), acted_on)

@@ -170,3 +170,13 @@ def test_a_bloqs_ancillas_are_known_to_be_0_and_used_again() -> None:
     assert result.report.after.two_qubit < result.report.before.two_qubit
     with pytest.raises(RegraftError, match="is a symbol"):
         optimize_bloq(Add(QUInt(X)))
+
+
+@pytest.mark.parametrize(("gate", "left"), [(cirq.CZ, 0), (cirq.CNOT, 1)])
+def test_a_clean_qubit_stays_known_across_a_conditioned_cz(gate: cirq.Gate, left: int) -> None:
+    a, b, c = cirq.LineQubit.range(3)
+    kept = gate(b, a).with_classical_controls("m")
+    circuit = cirq.Circuit(cirq.measure(c, key="m"), kept, cirq.CNOT(a, b))
+    operations = [*optimize(circuit, clean=[a], tries=20_000).all_operations()]
+    assert kept in operations
+    assert sum(it.gate == cirq.CNOT for it in operations) == left

@@ -7,8 +7,9 @@ declared zeros. Set `REGRAFT_CROSSED_SEEDS` for more seeds than twelve.
 import os
 import random
 from collections.abc import Iterator, Sequence
+from dataclasses import asdict
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import pytest
@@ -22,6 +23,7 @@ from qiskit.transpiler import CouplingMap, PassManager, generate_preset_pass_man
 
 import regraft
 import regraft.pytket
+from regraft._exchange import PassOptions
 from regraft._zeros import Zero
 from regraft.qiskit import RegraftPass
 
@@ -210,6 +212,31 @@ def test_the_passes_know_a_qubit_only_after_a_plain_reset() -> None:
     assert result.count_ops()["reset"] == 1
     smaller = regraft.pytket.optimize(other, tries=20_000, zero="resets")
     assert sorted(it.qubits[0].index[0] for it in smaller.commands_of_type(OpType.CX)) == [1, 2]
+
+
+@pytest.mark.parametrize("layout", ["keep", "free"])
+def test_a_value_outlasts_a_conditioned_cz_in_the_passes_and_no_other_gate(
+    layout: Literal["keep", "free"],
+) -> None:
+    circuit, other = QuantumCircuit(QUBITS, 1), Circuit(QUBITS, 1)
+    circuit.x([0, 1])
+    circuit.measure(5, 0)
+    other.X(0).X(1).Measure(5, 0).CZ(2, 0, condition_bits=[0]).CX(2, 1, condition_bits=[0])
+    for gate, target in [(circuit.cz, 0), (circuit.cx, 1)]:
+        with circuit.if_test((0, 0)):
+            gate(2, target)
+    for control in range(2):
+        circuit.cx(control, 3 + control)
+        other.CX(control, 3 + control)
+    pairs, properties = [(3, 0), (0, 4), (4, 1), (1, 2), (2, 5)], dict[str, Any]()
+    options = PassOptions(tries=20_000, zero=[0, 1], layout=layout)
+    options["coupling"] = pairs + [(b, a) for a, b in pairs] if layout == "free" else "all"
+    result = RegraftPass(**options)(circuit, properties)
+    moved = properties["regraft"].layout
+    assert result.count_ops()["cx"] == 1
+    assert are_alike(circuit, result, [0, 1], moved and asdict(moved))
+    smaller = regraft.pytket.optimize(other, **options)
+    assert [smaller.n_gates_of_type(it) for it in (OpType.CX, OpType.Conditional)] == [1, 2]
 
 
 def test_a_register_follows_its_qubits_through_a_layout() -> None:
