@@ -55,6 +55,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A scout that is ten to thirty times faster, and that no proof can follow](scout.md)
 - [The scout again, with a prover](scout-with-proof.md)
 - [A faster scout, and longer treks](scout-speed.md)
+- [A kernel for QAOA: an in-place XOR program](xor-kernel.md)
 - [Shorter paths between two wires](two-wires.md)
 
 ## Searching a tile

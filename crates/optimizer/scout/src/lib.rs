@@ -12,6 +12,7 @@
 //! | Finding them under a coupling | `paths`, `answers` |
 //! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
 //! | Annealing | `trek`, `interlude` |
+//! | Annealing `cx`, `rz` and `rx` on a graph, as a trek's opening | `xor` |
 //! | Annealing under a coupling, by moves of any reach | `sweep` |
 //! | Regions that repeat | `program`, `passage`, `periods`, `synthesis`, `instalments` |
 
@@ -35,6 +36,7 @@ mod synthesis;
 mod tables;
 mod trek;
 mod web;
+mod xor;
 
 pub use instalments::Instalments;
 pub use periods::Periods;

@@ -116,7 +116,7 @@ fn trek(
     let cost = passage.cost();
     let mut course = Course::new((steps as u64).min(MOST_LENGTH * cost as u64), cost);
     (course.heat, course.permuting) = (heat * course.heat, permuting);
-    course.is_plain = neighbours.is_none();
+    (course.opening_heat, course.is_plain) = (heat, neighbours.is_none());
     Trek::over(passage, neighbours.clone(), course)
 }
 

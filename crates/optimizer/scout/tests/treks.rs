@@ -85,6 +85,7 @@ fn course(seed: u64) -> Course {
     Course {
         steps: 30_000,
         heat: 0.03,
+        opening_heat: 1.0,
         permuting: [Permuting::Undone, Permuting::Never][seed as usize & 1],
         is_plain: seed & 2 == 0,
     }
@@ -249,6 +250,76 @@ fn evolution(wires: u32, axes: &[u8], periods: usize, rng: &mut SmallRng) -> Vec
     let layers = (axes.iter()).flat_map(|&axis| edges.iter().flat_map(move |&it| gadget(axis, it)));
     let period = Vec::from_iter(layers.chain((0..wires).map(|wire| Part::Rotation(wire, 1))));
     period.repeat(periods)
+}
+
+/// Two calls of QAOA on different graphs, with mixers about one axis. Each wire then has its axes renamed, and
+/// some have that again between the calls.
+fn calls(wires: u32, mixer_axis: u8, rng: &mut SmallRng) -> Vec<Part> {
+    let mut parts = Vec::new();
+    let mut turns = Vec::from_iter((0..wires).map(|_| rng.random_range(0..3)));
+    for _ in 0..2 {
+        let call = evolution(wires, &[2], 3, rng).into_iter();
+        let call = call.map(|part| match part {
+            Part::Rotation(wire, 1) => Part::Rotation(wire, mixer_axis),
+            _ => part,
+        });
+        let port = |wire: u32, axis: u8| (wire, (axis + turns[wire as usize]) % 3 + 1);
+        parts.extend(call.map(|part| part.renamed(port)));
+        turns[..3].fill(1);
+    }
+    parts
+}
+
+#[test]
+fn an_opening_leaves_fewer_entanglers_of_qaoa_however_its_mixers_are_written() {
+    let mut scout = Scout::new(7);
+    for mixer_axis in [1, 3] {
+        let old = calls(20, mixer_axis, &mut SmallRng::seed_from_u64(1));
+        let [without, new] = [0.0, 1.0].map(|opening_heat| {
+            let course = Course {
+                opening_heat,
+                ..Course::new(250 * cost(&old) as u64, cost(&old))
+            };
+            trek(&region(20, &old), course, &mut scout)
+        });
+        assert_eq!(meaning(&old, 20), meaning(&new, 20));
+        assert!(
+            100 * cost(&new) < 96 * cost(&without),
+            "{} against {}",
+            cost(&new),
+            cost(&without)
+        );
+    }
+}
+
+#[test]
+fn qaoa_keeps_its_meaning_and_its_bounds_among_other_gates_and_when_cut_short() {
+    let mut scout = Scout::new(8);
+    for seed in 0..40 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut old = calls(9, [1, 3][seed as usize >> 2 & 1], &mut rng);
+        let at = rng.random_range(..old.len());
+        old.splice(at..at, random(9, 9, seed as usize / 2, &mut rng));
+        // The wire 8 becomes the wire 9 at some time, as if a measurement stood there.
+        let cut = rng.random_range(1..old.len());
+        for part in &mut old[cut..] {
+            *part = part.renamed(|wire, axis| (wire + u32::from(wire == 8), axis));
+        }
+        let (mut region, time) = (region(10, &old), Some(2 * cut as u64 - 1));
+        (region.wires[8].before, region.wires[9].after) = (time, time);
+        let mut trek = Trek::new(&region, course(seed));
+        for _ in 0..[3, 100, usize::MAX][seed as usize % 3] {
+            if trek.is_over() {
+                break;
+            }
+            trek.advance(&mut scout);
+        }
+        let new = trek.finish();
+        assert_eq!(meaning(&old, 10), meaning(&new, 10), "seed {seed}");
+        let on = |wire| move |part: &Part| part.is_entangler() && part.wires().contains(&wire);
+        let (last, first) = (new.iter().rposition(on(8)), new.iter().position(on(9)));
+        assert!(first.is_none() || last < first, "seed {seed}");
+    }
 }
 
 fn search_periods(wires: usize, old: &[Part], steps: u64) -> Option<Vec<Part>> {

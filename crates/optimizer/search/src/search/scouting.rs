@@ -149,6 +149,7 @@ impl Run<'_, '_> {
         // One that is shorter than earlier treks must not melt what they have found.
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
         course.heat *= length / wanted * rng.random_range(0.6..1.3);
+        course.opening_heat = length / wanted;
         course.is_plain =
             (method == Method::FarScout || rng.random_bool(PLAIN)) && region.neighbours.is_none();
         let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);

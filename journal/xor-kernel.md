@@ -1,0 +1,72 @@
+# A kernel for QAOA: an in-place XOR program
+
+**Problem.** QAOA holds 36% of what a night still gains from more time, and nearly all of its time goes to the [scout](scout-speed.md). A throwaway
+prototype showed that a step can be several times as quick if it knows that the gates are `cx`, `rz` and `rx`. It read its own format, wrote no proof, and knew the graph.
+
+Figures are from a machine at a load of 30 to 70. *Alone* means a trek with no proof, whose result was compared by its products. One such run differs by 0.6 to 0.9% between
+seeds, so settings were drawn at random for 60 to 90 runs, and their effects fitted, to ±0.15 to 0.25 points. Twice the time is worth about 1.7%.
+
+## The design
+
+A `cx` replaces one value by its sum with another, and an `rx` adds a fresh variable. An `rz` is a *term*: some value must hold its sum, and only a count says so. A step reads up to four
+gates on three values, and draws another way from a table. The result goes back to the scout's form, so the same prover takes it.
+
+| Question | Answer |
+|---|---|
+| Which end of an entangler is its control, when a region is only known up to local Cliffords? | An Ising model, by mean field. With the rotations' votes alone, 44 of 6,884 `cx` of a plain input were turned, beside mixers. So the written direction has the larger vote. |
+| What of `h`, `ry`, and warm-start mixers? | Quarter turns are terms and mixers like any other, and two on one sum cancel. No gate is foreign. |
+| Which sums are pairs of qubits, in a region that starts in mid-round? | Mixers about one product mark a vertex. |
+| Where does it run? | It opens a trek, with 85% of the time that falls to the gates around which terms are pairs. The scout then finishes, cold. |
+
+## Each change by itself
+
+Alone, on two to four random graphs of 24 to 56 qubits.
+
+| Change | `cx` left | Kept |
+|---|--:|---|
+| Sums on over two vertices cost more | −2.2%, in 15% less time | Yes |
+| They are not even drawn, but in one step of 32 | −0.4% against never | Yes |
+| Ten blocks in 16 start from a gate and its killer, not seven | −0.8% | Yes |
+| No block starts from two uses of one value | −0.4 and −1.6%, in two plain comparisons | Yes |
+| Half of the uphill steps take three gates, not two | −0.5% | Yes |
+| Blocks of three gates, not four | +0.6%, in 5% less time | No |
+| Four more moves in time for each step | −0.3%, in 26% more time | No |
+| A gate with no term among its three values costs more | +3.0% | No |
+| A gate of three terms costs less; or more | +1.9%; +0.8% | No |
+| The scout's strain on changes of axis | −0.1 to −0.25%, in 0 to 7% more time | No |
+| Most level steps that keep every sum are skipped | +0.9% | No |
+| It undoes the permutation from 80% of its course, not 60%; from 30% | −0.3%; +0.6% | 80% |
+| The scout has heat after it | +0.3% | No |
+| The circuit is read anew 16 times | −1 to −5% on what walks had been over, and +0.2 to 0.8% on plain inputs, in single runs | Yes |
+
+A step takes 110 to 140 ns, against 670 to 1,100 for the scout's. Three in four find no other way. It reads about twelve values, one after another, and guesses about four branches wrong, so the floor
+is some 70 ns.
+
+Alone, with the permutation undone, at equal time. Steps are the scout's, for each `cx`:
+
+| | Steps | The scout | With the kernel |
+|---|--:|--:|--:|
+| 36 qubits, degree 7, 756 `cx` | 250 | 628 | 572 |
+| | 1,500 | 574 | 530 |
+| | 10,000 | 537 | 511 |
+| Three calls on 40 qubits, degrees 3 to 4, 1,200 `cx` | 250 | 1,032 | 1,024 |
+| | 1,500 | 993 | 945 |
+| | 10,000 | 964 | 923 |
+| Regular graphs of degree 3 to 6 on 41 qubits, 1,727 `cx` | 1,500 | 1,404 | 1,405 |
+| | 10,000 | 1,378 | 1,377 |
+
+So it is worth about seven times the time where a graph has short cycles or leaves, and **nothing on sparse regular graphs**.
+
+## What went wrong
+
+**Too much heat melts a region for good.** Some settings left two or three times the `cx` that they began with. Long sums have far more entropy than pairs, and no short block leads back. So the heat
+falls to nothing as a region swells by a tenth.
+
+**It ignored the heat of its course.** `periods` ends with a short cold trek, which then melted the result: 3,587 `cx` against 3,466. A course now says how hot its opening is, and a cold one has none.
+
+**I hoped that it would serve all circuits,** since any is `cx`, `rz` and `rx`. On twelve searched pieces of other families it removed 0.15 to 0.5%, and the scout 1.8%. A third to two thirds of
+their mixers are quarter turns. So it runs only where terms are pairs.
+
+**The missing move.** The prototype flattened out above the scout. It closed its permutation by plain swaps, which explains most of that: three `cx` for each qubit, where undoing it on the way takes 0.7.
+I found no case in which the scout ends lower. On regular graphs both end at the same count, which suggests a floor. One move is missing all the same: a mixer takes one of a block's three lanes, where the
+scout carries it along. That may be why the lead shrinks as graphs get sparser. A fourth lane is not built.
