@@ -38,6 +38,7 @@ Alone, on two to four random graphs of 24 to 56 qubits.
 | It undoes the permutation from 80% of its course, not 60%; from 30% | −0.3%; +0.6% | 80% |
 | The scout has heat after it | +0.3% | No |
 | The circuit is read anew 16 times | −1 to −5% on what walks had been over, and +0.2 to 0.8% on plain inputs, in single runs | Yes |
+| A new reading counts only if it has fewer mixers. Where `h` gates part the calls, 935 had grown to 1,330. | −0.2%, within the noise | Yes |
 
 A step takes 110 to 140 ns, against 670 to 1,100 for the scout's. Three in four find no other way. It reads about twelve values, one after another, and guesses about four branches wrong, so the floor
 is some 70 ns.
@@ -56,6 +57,26 @@ Alone, with the permutation undone, at equal time. Steps are the scout's, for ea
 | | 10,000 | 1,378 | 1,377 |
 
 So it is worth about seven times the time where a graph has short cycles or leaves, and **nothing on sparse regular graphs**.
+
+## Whole runs
+
+One core, 1.5 ms a gate, single runs, all verified. The first three circuits and the public ones had no part in the tuning of the settings. The later program had no link-time optimisation.
+
+| `cx` left | In | Before | With the kernel |
+|---|--:|--:|--:|
+| Four calls on 45 qubits, degrees 6 to 9 | 4,536 | 3,316 | 3,201 |
+| Six calls on parts of 130 qubits, with `h` between | 5,726 | 4,308 | **4,337** |
+| Warm-start mixers and fields, 32 qubits | 1,466 | 1,167 | 1,156 |
+| Regular graphs of degree 3 to 6, 41 qubits | 5,376 | 4,300 | **4,338** |
+| `qaoa_ba_n149` | 1,764 | 1,538 | 1,474 |
+| `qaoa_reg4_n100_p10` | 4,000 | 3,486 | 3,466 |
+| `qaoa_reg5_n50_p6` | 1,500 | 1,245 | 1,244 |
+| `qaoa_reg6_n24_p12` | 1,728 | 1,194 | 1,113 |
+
+## Periods where the graph changes
+
+Calls on different graphs passed the test for [periods](periods.md), since each product repeats and the old gates host them all. The search then took 4 to 5% of those runs, and up to half of a short job on many
+workers, for next to no gain. Now the first half of each product's rotations may wait for at most 15% of the others. That takes one pass, and such circuits spend no time there.
 
 ## What went wrong
 

@@ -177,6 +177,25 @@ impl Program {
         Some(())
     }
 
+    /// The share of all rotations that are not in `quota`, but must come before some that are.
+    pub fn share_dragged_by(&self, quota: &[u32]) -> f32 {
+        let (mut left, mut dragged) = (Vec::from_iter(self.counts()), 0);
+        // For each class, whether its rotations from here back are needed, and whether its clashes know.
+        let mut states = vec![(false, false); self.classes.len()];
+        for class in self.sequence.iter().rev().map(|&class| class as usize) {
+            left[class] -= 1;
+            let is_own = left[class] < quota[class];
+            if is_own || states[class].0 {
+                dragged += usize::from(!is_own);
+                if !std::mem::replace(&mut states[class].1, true) {
+                    let clashes = self.classes[class].clashes.iter();
+                    clashes.for_each(|&other| states[other as usize].0 = true);
+                }
+            }
+        }
+        dragged as f32 / self.sequence.len() as f32
+    }
+
     /// The old entanglers, with only those rotations for whose class and place in it `is_kept`.
     pub fn old_with(&self, is_kept: impl Fn(usize, u32) -> bool) -> Passage {
         let (mut passage, mut counts) = (self.old.clone(), vec![0; self.classes.len()]);

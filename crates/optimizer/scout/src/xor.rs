@@ -37,7 +37,7 @@ const COLD_FROM: f32 = 0.97;
 const MOST_SWELLING: f32 = 0.1;
 /// The share of it from which it undoes its permutation.
 const HOMING_FROM: f32 = 0.8;
-/// It reads the circuit anew for each of so many legs, which cancels the quarter turns that have met.
+/// It reads the circuit anew after each of so many legs, and takes that reading if it has fewer quarter turns.
 const LEGS: u64 = 16;
 /// The least steps of a leg for each gate, and the trek's steps that reading and writing take as long as.
 const LEAST_LEG: u64 = 400;
@@ -51,7 +51,7 @@ pub(crate) struct Opening {
     pub share: f32,
     /// The entanglers that it began with.
     began: usize,
-    /// The program in hand, and the steps that it has had.
+    /// The program in hand, and the steps of this leg so far.
     leg: Option<(Annealer, u64)>,
 }
 
@@ -88,11 +88,10 @@ impl Opening {
 
     /// Goes on for some milliseconds at this `progress` of the trek, and returns the trek's steps that it took.
     pub fn advance(&mut self, web: &mut Web, course: &Course, progress: f32, seed: u64) -> u64 {
-        let mut steps = 1;
+        let (mut steps, mut rng) = (1, fastrand::Rng::with_seed(seed));
         let (annealer, spent) = self.leg.get_or_insert_with(|| {
             steps += READING_STEPS * web.cost() as u64;
-            let mut rng = fastrand::Rng::with_seed(seed);
-            (Annealer::new(read(web, &mut rng), rng), 0)
+            (Annealer::new(read(web, &mut rng), rng.fork()), 0)
         });
         let suited = annealer.program.suited.max(1) as u64;
         let length = (self.share * STEPS_A_STEP as f32 * course.steps as f32) as u64 / suited;
@@ -101,7 +100,12 @@ impl Opening {
         let made = annealer.advance(climate, (length / LEAST_ROUNDS).clamp(1, MOST_PASSES));
         *spent += made;
         if annealer.is_between_rounds() && *spent >= suited * (length / LEGS).max(LEAST_LEG) {
-            self.write(web);
+            let (region, exits) = annealer.program.region();
+            let program = read(&mut Web::leading(&region, exits), &mut rng);
+            (*spent, steps) = (0, steps + READING_STEPS * program.cost() as u64);
+            if program.mixers < annealer.program.mixers {
+                *annealer = Annealer::new(program, rng);
+            }
         }
         // Where nothing suits it any more, it has only sorted the gates.
         steps + made.max(web.cost() as u64 * u64::from(made == 0)) / STEPS_A_STEP

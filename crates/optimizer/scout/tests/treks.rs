@@ -383,6 +383,13 @@ fn periods_with_no_time_still_keep_their_meaning() {
 }
 
 #[test]
+fn calls_on_different_graphs_have_no_periods() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    let old = Vec::from_iter((0..4).flat_map(|_| evolution(12, &[2], 5, &mut rng)));
+    assert!(Periods::new(12, old, None, 1_000).is_none());
+}
+
+#[test]
 fn a_region_that_does_not_repeat_has_no_periods() {
     let old = random(12, 12, 600, &mut SmallRng::seed_from_u64(2));
     assert!(search_periods(12, &old, 1_000).is_none());

@@ -33,7 +33,7 @@ pub(super) struct Program {
     pub wires: Vec<[(Id, Axes); 2]>,
     turns: FxHashMap<u64, Turns>,
     /// The gates that are no entanglers.
-    mixers: usize,
+    pub mixers: usize,
     /// The gates that suited it at first.
     pub suited: usize,
 }
@@ -105,10 +105,9 @@ impl Writer<'_> {
         }
     }
 
-    /// A rotation is an `rz` if its axis is `Z` now, or will be at the wire's `next` entangler.
+    /// A rotation is an `rz` if its axis is `Z` now, or will be at the wire's `next` entanglers.
     fn rotation(&mut self, wire: usize, axis: Axis, next: Axes) {
-        let [z, x] = self.fronts[wire].1;
-        let is_z = axis == z || axis == next[Z] || (axis == x && next[X] == z);
+        let is_z = axis == self.fronts[wire].1[Z] || axis == next[Z];
         let role = if is_z { Z } else { X };
         self.align(wire, axis, role);
         self.turn(wire, role).rotations += 1;
@@ -131,19 +130,17 @@ fn directed(region: &Region) -> Vec<Part> {
     (region.parts.iter().zip(leads_first(region)).map(direct)).collect()
 }
 
-/// For each rotation, the axis of its wire's next entangler in its role, and 0 in the other. For each wire, axes
-/// that need no quarter turn before its first entanglers.
+/// For each part, and for each wire's start, the axes with which the wire's next entanglers need no quarter turn.
 fn look_ahead(parts: &[Part], wires: usize) -> (Vec<Axes>, Vec<Axes>) {
-    let (mut nexts, mut firsts) = (vec![[0; 2]; wires], vec![[2, 1]; wires]);
-    let mut aheads = vec![[0; 2]; parts.len()];
+    let (mut aheads, mut firsts) = (vec![[0; 2]; parts.len()], vec![[2, 1]; wires]);
     for (part, ahead) in parts.iter().zip(&mut aheads).rev() {
-        *ahead = nexts[part.wires()[0] as usize];
+        *ahead = firsts[part.wires()[0] as usize];
         for (role, (wire, axis)) in part.ports().enumerate().filter(|_| part.is_entangler()) {
-            let (next, first) = (&mut nexts[wire as usize], &mut firsts[wire as usize]);
-            if first[1 - role] == axis {
-                first.reverse();
+            let axes = &mut firsts[wire as usize];
+            if axes[1 - role] == axis {
+                axes.reverse();
             }
-            (next[role], next[1 - role], first[role]) = (axis, 0, axis);
+            axes[role] = axis;
         }
     }
     (aheads, firsts)
