@@ -31,7 +31,7 @@ QUBITS, BITS, FILES = 6, 3, 6
 SEEDS = range(int(os.environ.get("REGRAFT_CROSSED_SEEDS", "12")))
 LIBRARIES = ["auto", "h-x-rz-cx", "rz-sx-x-cz", "rz-sx-x-ecr", "rz-rx-cz", "rz-rx-rzz"]
 LINE = [(at, at + 1) for at in range(QUBITS - 1)]
-WAYS = ["--tries 20k", "--tries 20k --max-whole 100", "--time 1s --regions 2 --threads 2"]
+WAYS = ["--tries 20k", "--tries 20k --max-whole 100", "--min-gain 100M --regions 2 --threads 2"]
 HEAD = f"""OPENQASM 2.0;
 include "qelib1.inc";
 gate conj a,b,q {{ h q; t q; cx a,q; cx b,q; cx q,a; cx q,b; tdg a; tdg b; t q; cx q,a; cx q,b;
