@@ -53,10 +53,10 @@ const SLOW_TILE_GATES: i64 = 30_000;
 
 /// One thread's means of search.
 pub struct Searcher {
-    memory: Arc<Memory>,
+    pub(crate) memory: Arc<Memory>,
     annealer: LazyCell<Annealer, Box<dyn FnOnce() -> Annealer + Send>>,
-    scout: Scout,
-    instances: Instances,
+    pub(crate) scout: Scout,
+    pub(crate) instances: Instances,
     fused: Fused,
     pub(crate) rng: SmallRng,
 }

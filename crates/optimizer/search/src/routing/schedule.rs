@@ -1,35 +1,31 @@
 //! When a circuit is routed anew, and how hard.
 //!
-//! Walks and the scout blur the swaps that a lap must find. So the *opening* laps come before them,
-//! for as long as they pay. One more then refines the route that there is, and after that the scout gains
-//! more. See journal/routing.md.
+//! Walks and the scout blur the swaps that a lap must find, so laps come before them. The *opening* laps are
+//! brief, and settle the plan. The lean lap then has most of the time. See journal/lean-laps.md.
 
 use serde::{Deserialize, Serialize};
 
-/// The most of a tile's time that one lap takes, if the last did not pay and otherwise.
-const STAY_SHARES: [f32; 2] = [0.15, 0.35];
-/// The tries for each gate of the first lap. It only shrinks a large tile, which others wait for.
-/// On a small one it goes as far as the second number, since only it sees the gates as they were written.
-const FIRST_TRIES: [f32; 2] = [20.0, 2000.0];
+/// The share of a tile's time that an opening lap takes. One that would have under the second number of tries for
+/// each gate takes more, up to the last share.
+const OPENING_SHARE: f32 = 0.055;
+const USUAL_TRIES: f32 = 700.0;
+const MOST_OPENING_SHARE: f32 = 0.25;
+/// The fewest and the most tries for each gate of an opening lap.
+const OPENING_TRIES: [f32; 2] = [20.0, 4000.0];
+/// Others may wait for the first lap of a larger tile, so that never takes more than its share.
 const SMALL_TILE_GATES: i64 = 45_000;
-/// How many times as thorough as the last an opening lap is: at least, and if another can follow.
-const GROWTH: [f32; 2] = [3.0, 12.0];
-const MOST_TRIES: f32 = 8000.0;
-/// The age at which the refining lap is due, and that of any after it.
+/// Another follows if it can be so many times as thorough, as on the tiles of a crowd.
+const GROWTH: f32 = 3.0;
+/// The share of the time that the lean lap takes, with so many tries for each gate or fewer, and so many or more.
+const LEAN_SHARES: [f32; 2] = [0.3, 0.6];
+const LEAN_TIMES: [f32; 2] = [300.0, 3000.0];
+/// With time for fewer tries for each gate, walks need it more.
+const LEAST_LEAN_TRIES: f32 = 40.0;
+/// The age at which the lean lap is due, and that of any after it.
 const AT_ONCE: f32 = -1.0;
 const NEVER: f32 = f32::MAX;
-/// The refining lap has this share of the tries that walks have had, or the last lap, within these bounds.
-const LATER_SHARE: f32 = 0.3;
-const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
-/// With time for fewer, walks need it more.
-const LEAST_LATER_TRIES: f32 = 40.0;
 /// A lap has paid if it removes one part in this many.
 const PAYING_PART: f32 = 30.0;
-/// After one that has paid, the next is worth having even if it is less thorough: its regions hold more
-/// of the circuit, and have other seams. But walks gain more than a lap with fewer tries for each gate
-/// than this, or than this share of the last one's.
-const LEAST_TRIES_AGAIN: f32 = 150.0;
-const LEAST_SHARE_AGAIN: f32 = 0.3;
 /// Tiles overlap and shrink, so a lap over this much of a circuit counts as one over all of it.
 const WHOLE: f32 = 0.95;
 /// Walks take more off another router's output than off ours, which has merged its swaps already. So
@@ -40,7 +36,7 @@ const MARGIN: f32 = 0.05;
 #[derive(Clone, Copy)]
 pub(crate) struct Style {
     pub tries_a_gate: f32,
-    /// Whether it only refines the route that there is. After walks no new one would beat that.
+    /// Whether it is the lean lap, which keeps the plan that there is.
     pub only_refines: bool,
     /// What a new route must remove, as a share of the CNOTs.
     pub margin: f32,
@@ -67,6 +63,7 @@ pub(crate) struct Schedule {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Outcome {
     tries_a_gate: f32,
+    /// Whether it or an earlier lap has.
     has_paid: bool,
 }
 
@@ -98,35 +95,32 @@ impl Schedule {
     /// have `stay` more tries. Walks have had `age` for each gate.
     pub fn next_lap(&mut self, gates: i64, stay: u64, age: f32) -> Option<Style> {
         self.is_due(age).then_some(())?;
-        let has_paid = self.last.map(|last| last.has_paid);
-        let share = STAY_SHARES[usize::from(has_paid != Some(false))];
-        let most = (share * stay as f32 / gates.max(1) as f32).min(MOST_TRIES);
+        let time = stay as f32 / gates.max(1) as f32;
+        let least = match self.last {
+            None if gates > SMALL_TILE_GATES => 0.0,
+            _ => USUAL_TRIES.min(MOST_OPENING_SHARE * time),
+        };
+        let opening = (OPENING_SHARE * time)
+            .max(least)
+            .clamp(OPENING_TRIES[0], OPENING_TRIES[1]);
         let tries = match self.last {
-            None if gates > SMALL_TILE_GATES => Some(FIRST_TRIES[0]),
-            None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
+            None => Some(opening),
             Some(last) if self.is_opening() => {
-                let [least, next] = GROWTH.map(|growth| growth * last.tries_a_gate);
-                let again = LEAST_TRIES_AGAIN.max(LEAST_SHARE_AGAIN * last.tries_a_gate);
-                (most >= least || last.has_paid && most > again).then_some(
-                    if most > 2.0 * GROWTH[0] * next {
-                        next
-                    } else {
-                        most
-                    },
-                )
+                Some(opening).filter(|&it| it >= GROWTH * last.tries_a_gate)
             }
-            Some(last) => (most >= LEAST_LATER_TRIES).then(|| {
-                (LATER_SHARE * age.max(last.tries_a_gate))
-                    .clamp(LATER_TRIES[0], LATER_TRIES[1])
-                    .min(most)
-            }),
+            Some(_) => {
+                let ample = (time / LEAN_TIMES[0]).log(LEAN_TIMES[1] / LEAN_TIMES[0]);
+                let share =
+                    LEAN_SHARES[0] + (LEAN_SHARES[1] - LEAN_SHARES[0]) * ample.clamp(0.0, 1.0);
+                Some(share * time).filter(|&it| it >= LEAST_LEAN_TRIES)
+            }
         };
         let Some(tries_a_gate) = tries else {
             self.count_lap();
             self.end_phase();
             return self.next_lap(gates, stay, age);
         };
-        let is_foreign = self.is_opening() && has_paid != Some(true);
+        let is_foreign = !self.last.is_some_and(|it| it.has_paid);
         Some(Style {
             tries_a_gate,
             only_refines: !self.is_opening(),
@@ -155,13 +149,11 @@ impl Schedule {
     fn end_lap(&mut self, Tally { cnots, gain, tries }: Tally) {
         let outcome = Outcome {
             tries_a_gate: (tries / cnots.max(1.0)).round(),
-            has_paid: gain * PAYING_PART > cnots,
+            has_paid: gain * PAYING_PART > cnots || self.last.is_some_and(|it| it.has_paid),
         };
-        // A quick lap does not show what a thorough one could gain.
-        let goes_on = outcome.has_paid || outcome.tries_a_gate <= FIRST_TRIES[0];
         self.count_lap();
         self.last = Some(outcome);
-        if !(self.is_opening() && goes_on) {
+        if !self.is_opening() {
             self.end_phase();
         }
     }
