@@ -168,8 +168,9 @@ fn on_band(region: Region, reach: u32) -> Region {
 
 fn sweep(region: &Region, steps: u64, warmth: f32, seed: u64) -> Vec<Part> {
     let mut sweeps = Sweeps::new(region, steps, warmth, SmallRng::seed_from_u64(seed)).unwrap();
+    let mut scout = Scout::new(seed);
     while !sweeps.is_over() {
-        sweeps.advance();
+        sweeps.advance_with(&mut scout);
     }
     sweeps.finish()
 }

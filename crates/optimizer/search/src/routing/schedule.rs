@@ -203,36 +203,41 @@ impl Schedule {
 mod tests {
     use super::*;
 
-    /// The laps of a whole circuit that come before any walk, if the first removes `percent`
-    /// and each other half of what the last did.
-    fn opening(gates: i64, tries_a_gate: u64, mut percent: i64) -> Vec<u64> {
+    /// The tries for each gate of a whole circuit's laps, each with whether it is the lean one.
+    fn laps(gates: i64, tries_a_gate: u64) -> Vec<(u64, bool)> {
         let (mut schedule, mut left) = (Schedule::default(), tries_a_gate);
         let lap = || {
-            let style = schedule
-                .next_lap(gates, left * gates as u64, 0.0)
-                .filter(|it| !it.only_refines)?;
-            schedule.note(style, gates, [percent, 100], true);
-            percent /= 2;
+            let style = schedule.next_lap(gates, left * gates as u64, 0.0)?;
+            schedule.note(style, gates, [10, 100], true);
             let tries = style.tries_a_gate.round() as u64;
             left = left.saturating_sub(tries);
-            Some(tries)
+            Some((tries, style.only_refines))
         };
         std::iter::from_fn(lap).collect()
     }
 
     #[test]
-    fn the_opening_grows_with_the_time_and_goes_on_while_it_pays() {
-        assert_eq!(opening(100_000, 0, 10), [20]);
-        assert_eq!(opening(100_000, 1020, 10), [20, 350, 228]);
-        assert_eq!(opening(100_000, 6260, 10), [20, 240, 2100]);
-        assert_eq!(opening(10_000, 1000, 10), [350, 228]);
-        assert_eq!(opening(10_000, 1 << 40, 10), [2000, 8000, 8000]);
+    fn one_brief_lap_opens_and_the_lean_lap_has_most_of_the_time() {
+        assert_eq!(laps(10_000, 0), [(20, false)]);
+        assert_eq!(laps(10_000, 400), [(100, false), (90, true)]);
+        assert_eq!(laps(10_000, 30_000), [(1650, false), (17_010, true)]);
+        assert_eq!(laps(100_000, 30_000), laps(10_000, 30_000));
     }
 
     #[test]
-    fn the_opening_ends_with_a_thorough_lap_that_has_not_paid() {
-        assert_eq!(opening(100_000, 1 << 40, 0), [20, 240]);
-        assert_eq!(opening(10_000, 1 << 40, 0), [2000]);
+    fn a_large_tile_that_is_short_of_time_opens_with_a_quick_lap() {
+        assert_eq!(laps(100_000, 420)[..2], [(23, false), (99, false)]);
+    }
+
+    #[test]
+    fn a_crowd_that_has_far_more_time_than_the_first_worker_opens_again() {
+        let mut schedule = Schedule::default();
+        let first = schedule.next_lap(100_000, 100_000_000, 0.0).unwrap();
+        schedule.note(first, 100_000, [10, 100], true);
+        for (stay, is_lean) in [(10_000_000, true), (100_000_000, false)] {
+            let style = { schedule }.next_lap(20_000, stay, 0.0).unwrap();
+            assert_eq!(style.only_refines, is_lean);
+        }
     }
 
     #[test]
@@ -250,14 +255,16 @@ mod tests {
 
     #[test]
     fn a_lap_has_paid_by_all_its_tiles_and_not_by_the_last() {
-        let mut shared = Schedule::default();
-        for gain in [30, 0] {
-            let mut worker = Schedule::default();
-            let style = worker.next_lap(500, 1 << 30, 0.0).unwrap();
-            worker.note(style, 500, [gain, 100], false);
-            shared.merge(&worker.report(), 1000);
+        for (gains, margin) in [([30, 0], 0.0), ([0, 4], MARGIN)] {
+            let mut shared = Schedule::default();
+            for gain in gains {
+                let mut worker = Schedule::default();
+                let style = worker.next_lap(500, 1 << 30, 0.0).unwrap();
+                worker.note(style, 500, [gain, 100], false);
+                shared.merge(&worker.report(), 1000);
+            }
+            assert_eq!(shared.next_lap(500, 1 << 30, 0.0).unwrap().margin, margin);
         }
-        assert!(!shared.is_first() && shared.is_opening());
     }
 
     #[test]
