@@ -110,6 +110,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Depth: a bound that chooses among gains](depth.md)
 - [Ladders of parities](ladders.md)
 - [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
+- [The lean lap](lean-laps.md)
 
 ## Extraction
 

@@ -145,7 +145,7 @@ impl Attempt {
             true => Plans::rerouting(
                 device,
                 rules.kinds,
-                (&unrouted, terms.style.margin),
+                (&unrouted, terms.style.margin()),
                 allowance,
                 searcher,
             )?,
@@ -304,7 +304,7 @@ impl Region {
             }
             // Rerouting has kept to the margin itself.
             None if self.terms.style.only_refines => 0,
-            None => (self.terms.style.margin * self.cnots as f32) as i64,
+            None => (self.terms.style.margin() * self.cnots as f32) as i64,
         }
     }
 

@@ -40,6 +40,8 @@ const LEAST_CNOTS_A_QUBIT: usize = 60;
 /// for each CNOT than the second number, the first takes longer to prove than it is worth.
 const BRIEF_PART: f32 = 18.0;
 const LEAST_BRIEF_TRIES: f32 = 200.0;
+/// A region whose route is worth a smaller share of the usual time was hardly routed. Sweeps would hide its periods.
+const LEAST_ROUTING_SHARE: f32 = 0.3;
 /// The share of the stay that a course takes if it only sweeps.
 const SWEEPING_SHARE: f32 = 0.7;
 
@@ -79,7 +81,6 @@ pub(crate) struct Course {
     /// The tries for each CNOT.
     sweep_tries: f32,
     rerouting_tries: f32,
-    margin: f32,
     /// The stay that is to be left at its end, and that below which the present turn is late.
     last_stay: u64,
     late_stay: u64,
@@ -178,22 +179,21 @@ impl Region {
 }
 
 impl Course {
-    /// One that sweeps, reroutes in this `style`, and sweeps again. `None` if there is no time for that, or if the
-    /// tile is better rerouted in larger regions.
+    /// One that sweeps, reroutes in this `style`, and sweeps again. `None` if there is no time for that, if the
+    /// tile is better rerouted in larger regions, or if sweeps should wait for its first pass.
     pub fn rerouting(draft: &Draft, style: Style, searcher: &Searcher) -> Option<Self> {
         let rules = searcher.memory.routing_rules.as_ref()?;
         let cnots = draft.cost.two_qubit.max(1) as f32;
         let tries = style.tries_a_gate * draft.cost.gates as f32 / cnots;
-        (tries >= BRIEF_PART * LEAST_BRIEF_TRIES).then_some(())?;
+        (tries >= BRIEF_PART * LEAST_BRIEF_TRIES && !style.is_foreign).then_some(())?;
         let mut this = Self::new(draft, [tries / BRIEF_PART, tries], searcher)?;
         let is_deep = |it: &Region| it.qubits.len() * LEAST_CNOTS_A_QUBIT <= REGION_CNOTS;
         (cnots <= REGION_CNOTS as f32 || this.waiting.iter().all(is_deep)).then_some(())?;
         this.waiting.retain_mut(|region| {
-            region.routed = region.read_route(rules);
+            region.routed = (region.read_route(rules)).filter(|it| it.share >= LEAST_ROUTING_SHARE);
             region.routed.is_some()
         });
-        this.margin = style.margin;
-        Some(this)
+        (!this.waiting.is_empty()).then_some(this)
     }
 
     /// One that only sweeps, with most of the stay. `None` if the tile is one region, which a trek does as well.
@@ -219,7 +219,6 @@ impl Course {
             current: None,
             sweep_tries,
             rerouting_tries,
-            margin: 0.0,
             last_stay: draft.stay.saturating_sub(tries as u64),
             late_stay: 0,
         })
@@ -295,7 +294,7 @@ impl Course {
         Some(Work::Rerouting(Rerouting::new(
             region.device.clone(),
             routed.task.clone(),
-            (routed.route.clone(), self.margin),
+            (routed.route.clone(), 0.0),
             WORK_A_TRY * tries as u64,
             searcher.rng.random(),
         )))

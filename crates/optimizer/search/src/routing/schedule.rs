@@ -38,8 +38,15 @@ pub(crate) struct Style {
     pub tries_a_gate: f32,
     /// Whether it is the lean lap, which keeps the plan that there is.
     pub only_refines: bool,
+    /// Whether no lap has paid, so that the gates and their route are still the input's.
+    pub is_foreign: bool,
+}
+
+impl Style {
     /// What a new route must remove, as a share of the CNOTs.
-    pub margin: f32,
+    pub fn margin(self) -> f32 {
+        if self.is_foreign { MARGIN } else { 0.0 }
+    }
 }
 
 /// How far the routing of a circuit has come. It is part of the circuit's [`Effort`](crate::Effort).
@@ -120,11 +127,10 @@ impl Schedule {
             self.end_phase();
             return self.next_lap(gates, stay, age);
         };
-        let is_foreign = !self.last.is_some_and(|it| it.has_paid);
         Some(Style {
             tries_a_gate,
             only_refines: !self.is_opening(),
-            margin: if is_foreign { MARGIN } else { 0.0 },
+            is_foreign: !self.last.is_some_and(|it| it.has_paid),
         })
     }
 
@@ -263,7 +269,7 @@ mod tests {
                 worker.note(style, 500, [gain, 100], false);
                 shared.merge(&worker.report(), 1000);
             }
-            assert_eq!(shared.next_lap(500, 1 << 30, 0.0).unwrap().margin, margin);
+            assert_eq!(shared.next_lap(500, 1 << 30, 0.0).unwrap().margin(), margin);
         }
     }
 

@@ -11,6 +11,8 @@ const EARLY_LAP_TRIES: u64 = 40;
 const KEPT_AGE: f32 = 50.0;
 /// Several workers could share the next lap over a tile with so many gates.
 const SHARED_TILE_GATES: i64 = 40_000;
+/// A course of sweeps follows a lean lap that has removed one part in this many.
+const REROUTED_PART: i64 = 200;
 
 /// A lap that is under way.
 struct Current {
@@ -80,9 +82,16 @@ impl Run<'_, '_> {
         let (draft, searcher, meter) = (&mut self.tile.draft, &mut *self.searcher, &mut self.meter);
         let goes_on = match &mut current.work {
             Work::Lap(lap) => lap.advance(draft, searcher, meter).or_else(|| {
-                let is_lean = current.style.only_refines;
+                // Other tiles have more to gain from their first pass and their periods than from sweeps.
+                let gain = current.cnots - draft.cost.two_qubit;
+                let Style {
+                    only_refines,
+                    is_foreign,
+                    ..
+                } = current.style;
+                let is_due = only_refines && !is_foreign && gain * REROUTED_PART > current.cnots;
                 current.work =
-                    Work::Course(is_lean.then(|| Course::sweeping(draft, searcher))??.into());
+                    Work::Course(is_due.then(|| Course::sweeping(draft, searcher))??.into());
                 Some(())
             }),
             Work::Course(course) => course.advance(draft, searcher, meter),

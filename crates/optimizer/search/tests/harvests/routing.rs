@@ -428,3 +428,21 @@ fn a_tile_too_large_for_one_proof_is_swept_region_by_region_before_any_walk() {
         "{costs:?}"
     );
 }
+
+#[test]
+fn a_large_chain_that_has_no_swaps_is_not_swept_before_its_first_pass() {
+    const STAY: u64 = 100_000_000;
+    let step = |at: u64| {
+        let couplings = (1..40).flat_map(move |it| gadget(EIGHTH / 3 + at, it - 1, it));
+        couplings.chain((0..40).flat_map(move |it| [h(it), rz(EIGHTH / 5 + at, it), h(it)]))
+    };
+    let input = circuit((0..140).flat_map(step));
+    let coupling = Coupling::of_circuit(&input);
+    let judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.set_whole(true);
+    search.allow_stay(STAY);
+    let stages = search.run(&mut searcher, tries(STAY / 100)).stages.0;
+    assert!(stages.contains_key("phase_folding"), "{stages:?}");
+}
