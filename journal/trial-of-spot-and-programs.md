@@ -25,15 +25,16 @@ The tester was a model that wrote none of this code. It used the program as a us
 ## What was run
 
 The judge of circuits was an interpreter of OpenQASM, written for this trial, with Qiskit's matrices. It runs an input on a random state that has the declared zeros, forces the same outcomes of measurements on the result,
-and compares states, probabilities and bits. The build was one with bodies, near `c8f6a9e1`. Rows marked * used `3cb31a11`, which has none.
+and compares states, probabilities and bits. The build was one with bodies, from about `772746db` to `4587c3ae`. Rows marked * used `3cb31a11`, which has none.
 
 | Trial | Size | Outcome |
 |---|---|---|
-| Seeded programs on 7 qubits under a manifest: loops, conditions, switches, boxes, subroutines, resets; 8 lists of zeros, maps with errors, free layouts, 4 libraries, one of them Quartz's; regions, pieces, `--min-gain`. Each ran cold, then `--from` that and into its folder, with other zeros and errors. | 756 programs, 2,208 results | None wrong. 431 had both zeros and bodies, and 264 both zeros and a layout. |
+| Seeded programs on 7 qubits under a manifest: loops, conditions, switches, boxes, subroutines, resets; 8 lists of zeros, maps with errors, free layouts, 4 libraries, one of them Quartz's; regions, pieces, `--min-gain`. Each ran cold, then `--from` that and into its folder, with other zeros and errors. | 956 programs, 2,802 results | None wrong. 522 had both zeros and bodies, and 349 both zeros and a layout. |
 | Traps written for names, scopes, aliases, jumps, conditioned resets, and a qubit that is passed twice | 52 programs, 3 ways | None wrong |
 | Inputs that Qiskit loads, and their results | 100 loaded; 69 also sampled by Aer | All agree. Aer gave no counts for the rest. |
 | Changed inputs, results, proofs and lists | 460 | 324 refused, among them all 53 proofs. The other 136 were still equal. |
-| Cirq; Qiskit with control flow, targets and zeros; pytket; Qualtran's bloqs in superposition | 450; 48; 40; 12 | None wrong |
+| Cirq; Qiskit with control flow, targets and zeros; pytket; Qualtran's bloqs in superposition | 550; 128; 40; 12 | None wrong |
+| The transpiler's plugin, on circuits with a condition and a loop | 4 | None wrong, and 28 to 41% fewer gates than plain Qiskit |
 | Jobs of such programs on six storing nodes and three workers. Leaders, owners and workers were killed, paused or ended. All answers were recorded, each job was fetched midway, at its end and after all nodes were killed. | 9 jobs, 35 signals, 340 looks, 136 results | None wrong, lost or changed. Four jobs were 2.7 to 4.6 s late, each after its owner was paused or killed in the last 3 s. |
 | `checks`: `crashes`, `failover`, `control-lost`, `client-leaves`* | | Held |
 | The stress test's scripts: a hidden leader, a lost zone and a restart, dead members, the rate of repair* | | Held. 1,472 replicas were repaired in 16 s. |
@@ -50,13 +51,14 @@ and compares states, probabilities and bits. The build was one with bodies, near
 
 Smaller things:
 
-- With `target=`, `estimated_success` is that of the layout before the move to better qubits, and so was 0.4 to 2% too low. On one circuit of ten, with 3 s, the pass reached 0.7643 where level 3 had 0.7665.
+- With `target=`, `estimated_success` was 0.4 to 2% under the manual's formula. The tester blamed the last move to better qubits, wrongly: it also counts one-qubit gates, and with those it is exact. The manual now says so.
+- On one circuit of ten, with 3 s, the pass reached a chance of 0.7643 where level 3 had 0.7665, without one-qubit gates. A second run reached 0.89.
 - A random circuit of 12 `cx` and as many `rx` was taken for syndrome extraction, and so refused a free layout. `bfebd4b7` does the same.
 - `/readyz` stays at 200 on a node whose peers are all dead. The manual promises no more.
 
 ## Existing tests that changed
 
-No test was removed, and no limit or number of seeds was lowered.
+No fault test was removed, and none has a looser limit or fewer seeds.
 
 | Test | Change | As strict? |
 |---|---|---|
@@ -69,8 +71,11 @@ No test was removed, and no limit or number of seeds was lowered.
 | `scripted/owners.rs`, `pairs.rs` | They count the nodes | Yes. Without the count, the first would pass with a forgotten worker. |
 | `local/verify.rs`, `qasm/tests/damage.rs`, the recipe's test | One more field or sample | Stricter |
 | The report's, the controller's and the provers' tests, the fuzzer of proofs | New arguments and names | The same |
+| The tests of routing's schedule | They pin the lean lap's plan | They replace those of the opening laps, which are gone, and are as exact. |
+| `routes.rs`, the scout's sweeps | New calls | The same |
+| `test_zeros.py` | Regions end by `--min-gain`, and not after 1 s | The same assertions, though perhaps on less search |
 | `regraft/tests/cluster/main.rs` | A new module took the `cfg` of `carrying` | A slip, with no effect on Linux with glibc |
 
 ## Not tried
 
-Circuits that are too wide to simulate, beyond what `verify` says of them; the transpiler's plugin; real machines; a spot night of `benchmarks.spot`.
+Circuits that are too wide to simulate, beyond what `verify` says of them; real machines; a spot night of `benchmarks.spot`.
