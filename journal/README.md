@@ -199,6 +199,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Three known issues of the client that no small change fixes](limits-of-the-client.md)
 - [A local batch that is larger than memory takes turns](local-turns.md)
 - [One owner for each circuit](owners.md)
+- [Owners are judged by their progress, and every job ends](progress.md)
 - [A result that stands alone](results-stand-alone.md)
 - [A client that holds no batch](thin-client.md)
 - [Carrying past an edit inside a large rewrite](carrying-edits.md)

@@ -17,6 +17,7 @@ mod optimize;
 mod options;
 mod outcome;
 mod own_reports;
+mod planner;
 mod publishing;
 mod readers;
 pub mod remote;
