@@ -50,7 +50,7 @@ Storing nodes cannot own everything. Nine with one core each would check for 400
 for its own replica, so its circuit never opened. So each keeps its share of the replicas' memory free, and owns what eight workers find for each of its cores.
 
 The other owners, and those in a zone that goes, are covered by time: a result is ready early enough for a takeover. That costs 1 to 2% of a night's search, at its end, where it gains least. Its cost in gates was not measured.
-A job of under 8 minutes gives storing nodes less than a takeover needs, so losing one of those in its last seconds still makes it a few seconds late.
+A job of under 10 minutes gives storing nodes less than a takeover needs, so losing one of those in its last seconds still makes it a few seconds late.
 
 ## Results
 

@@ -17,6 +17,8 @@ const MOST_ALIKE: f64 = 16.0;
 const DRAIN_SPREAD: usize = 4;
 /// That is without the reading back.
 const DRAIN_PER_WRITE: f64 = 0.65;
+/// A short search leaves few diffs, however large its circuits. They take at most this share of its cores' time.
+const MOST_DRAIN_SHARE: f64 = 0.06;
 /// The list of diffs and the leases grow with the time spent, so each stage also gets a share of it.
 const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
@@ -146,13 +148,14 @@ impl Forecast {
     pub fn moments(&self, terms: &Terms) -> Moments<f64> {
         let ([for_writing, for_drain], time_s, cores) = (self.read, terms.time_s, terms.cores);
         let write_s = self.write_share * time_s + self.writing_s(time_s, for_writing, cores, 1.0);
+        let cutoff_s = terms.planned_end_s() - write_s;
+        let diffs_s = self.writing_s(time_s, for_drain, DRAIN_SPREAD * cores, DRAIN_PER_WRITE);
         let looks_s = DRAIN_S_PER_CIRCUIT * terms.last_results as f64;
         let drain_s = LEAST_DRAIN.0.min(LEAST_DRAIN.1 * time_s)
             + DRAIN_SHARE * time_s
             + (LAST_REWRITE_SHARE * time_s).min(LAST_REWRITE_S)
             + looks_s.min(MOST_MEASURED_SHARE * time_s)
-            + self.writing_s(time_s, for_drain, DRAIN_SPREAD * cores, DRAIN_PER_WRITE);
-        let cutoff_s = terms.planned_end_s() - write_s;
+            + diffs_s.min(MOST_DRAIN_SHARE * cores as f64 * cutoff_s.max(0.0));
         Moments {
             search_end: (cutoff_s - drain_s).max(0.0),
             cutoff: cutoff_s.max(0.0),
@@ -236,6 +239,13 @@ mod tests {
             let [_, kept_s] = kept_s(time_s, cores, guessed, &[read]);
             assert!(kept.contains(&kept_s), "{case}: {kept_s}");
         }
+    }
+
+    #[test]
+    fn a_short_search_of_a_large_circuit_keeps_little_time_for_its_last_diffs() {
+        let read = [(400_000, 400_000, 0.05, Spelling::None)];
+        let [searched_s, cut_off_s] = kept_s(0.6, 1, &[400_000], &read);
+        assert!(searched_s - cut_off_s < 0.07, "{searched_s} {cut_off_s}");
     }
 
     #[test]

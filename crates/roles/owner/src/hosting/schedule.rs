@@ -32,7 +32,7 @@ const RECONNECTING_PART: u64 = 100;
 const TAKEOVER: (u64, u64) = (10_000, 3);
 /// It costs search, so it gets at most one part in so many of the job's time: on a node that stores, and on one that
 /// does not and so may be taken away.
-const TAKEOVER_PARTS: (u64, u64) = (50, 10);
+const TAKEOVER_PARTS: (u64, u64) = (60, 10);
 
 /// What one owner needs. All times are the cluster's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -136,7 +136,7 @@ mod tests {
         for (job_ms, is_steady, spare_ms) in [
             (1_200_000, true, 16_000),
             (1_200_000, false, 16_000),
-            (120_000, true, 2_400),
+            (120_000, true, 2_000),
             (120_000, false, 12_000),
         ] {
             let load = Load {
