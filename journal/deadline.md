@@ -156,3 +156,6 @@ Both now use `planner`, which takes and gives seconds.
 
 How results are lined up before those moments still differs, on purpose. A local run must tell its owners the end of search when they begin, since their rounds are planned by it. A client gives deadlines at the last moment, by its measured pace.
 And the queue would trickle a huge batch out one result at a time, which measures the disk's delay and not its rate. That was judged on paper.
+
+A short run returned 10 to 30% early, and on a large circuit in 0.6 s had no search at all. Its last diffs got two thirds of the time of writing, by the circuit's size. But a short search leaves few diffs:
+for 200,000 gates in 1 s on one core they took 20 ms of 122. They now get at most 6% of the cores' time. The cutoff has not moved, so no run is later for it.
