@@ -236,6 +236,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Set-ups without clocks](set-ups-without-clocks.md)
 - [The last diffs of a final result](last-diffs.md)
 - [The bodies of loops, conditions and subroutines](bodies.md)
+- [Compressed inputs](compressed-inputs.md)
 
 ## Bugs
 

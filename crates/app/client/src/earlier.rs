@@ -8,7 +8,7 @@ use regraft_check::{
     Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, Verified, edition_for, ids_of,
     judge, lowering_for, placed_by, proofs_in, reduced_by, unlisted_qubits,
 };
-use regraft_circuit::{Angle, Circuit, Cost, FileBytes, Gates, SlicedCircuit};
+use regraft_circuit::{Angle, Circuit, Cost, Gates, SlicedCircuit};
 use regraft_diff::root_id;
 use regraft_files::Staged;
 use regraft_owner::huge::MAX_WHOLE_GATES;
@@ -20,6 +20,7 @@ use regraft_report::Counts;
 use regraft_rules::Library;
 use regraft_runtime::collections::HashMap;
 
+use crate::bytes_of;
 use crate::in_the_way::head;
 use crate::seal::{self, Seal};
 use crate::source::Source;
@@ -48,12 +49,6 @@ pub(crate) enum Earlier {
 
 /// A circuit of any size, with all else that its file holds.
 type Sliced = Program<SlicedCircuit>;
-
-/// The bytes of the file at `path`, of which few are in memory if they are many.
-pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
-    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
-    bytes.with_context(|| format!("cannot read {}", path.display()))
-}
 
 /// A `text` of any size in these `gates`, and its phase. It has bodies only if `original` has.
 pub(crate) fn read_program(

@@ -44,6 +44,7 @@ mod timed;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types)]
 mod timetable;
 
+pub use inputs::compressed::{bytes_of, text_bytes};
 pub use inputs::{files_under, result_names};
 pub use journal::Salvage;
 pub use optimize::{link_folders, optimize};

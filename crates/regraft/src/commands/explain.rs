@@ -10,11 +10,11 @@ use regraft_check::{
     placed_by, proofs_in, reduced_by,
 };
 use regraft_circuit::Gates;
+use regraft_client::bytes_of;
 use regraft_qasm::{Program, read_qasm_as_in};
 use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
-use crate::arguments::read_file;
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -37,10 +37,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let rules = RulesChoice::resolve(&args.rules)?;
-    let file = read_file(&args.proof)?;
+    let file = bytes_of(&args.proof)?;
     let proof = proofs_in(&file).next().unwrap_or_default();
     let library = edition_for(rules.for_proof(library_of(proof)), proof);
-    let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
+    let (source, lowering) = (bytes_of(&args.input)?, lowering_for(&library, proof));
     let checker = Checker::new(library);
     let explained = |mut input: Program| {
         if let Some(reduced) = reduced_by((&lowering, &input), (proof, None))? {

@@ -4,6 +4,7 @@
 mod bodies;
 mod carrying;
 mod clocks;
+mod compressed;
 mod devices;
 mod durability;
 mod earlier_jobs;

@@ -16,7 +16,8 @@ use regraft_qasm::{Era, Program, read_sliced_as_in};
 use regraft_report::{CircuitReport, Counts};
 use regraft_rules::Library;
 
-use crate::earlier::{self, bytes_of, read_program};
+use crate::bytes_of;
+use crate::earlier::{self, read_program};
 use crate::seal;
 
 /// The input that has this `text`. If its layout is free, it has the one that its owner has `chosen`, or else
