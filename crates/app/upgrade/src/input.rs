@@ -76,10 +76,12 @@ impl ImportedCircuit {
             let held = Held::release(&mut circuit, checker.library().gate_set());
             let coupling = Root::decode_coupling(&coupling)?.map(Arc::new);
             let mut original = Original::new(Program { circuit, frame }, checker.clone(), coupling);
-            (original.held, original.baseline) = (held, baseline);
+            let gates = checker.library().result_gates();
+            (original.held, original.baseline) = (held, baseline.without_bodies(gates)?);
             original.is_layout_free = placement.is_some();
             if let Some(bytes) = placement.filter(|it| !it.is_empty()) {
-                let (input, block) = decode_placement(bytes, checker)?;
+                let (mut input, block) = decode_placement(bytes, checker.clone())?;
+                input.baseline = std::mem::take(&mut input.baseline).without_bodies(gates)?;
                 if let Some(file) = file {
                     return file.check_placed(original, input, block);
                 }
@@ -90,7 +92,7 @@ impl ImportedCircuit {
                 && (original.directions().first_against(&declared.circuit)).is_none()
             {
                 original.baseline =
-                    Baseline::of_declared(&declared, checker.library().result_gates())?;
+                    Baseline::of_declared(&declared, gates)?.without_bodies(gates)?;
             }
             Ok(original)
         })

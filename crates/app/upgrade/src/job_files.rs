@@ -12,7 +12,9 @@ use anyhow::{Context, anyhow, bail, ensure};
 use regraft_check::{ProofError, check_placed};
 use regraft_circuit::Coupling;
 use regraft_owner::{Baseline, CouplingChoice, Original, Placement};
-use regraft_qasm::{Era, Program, Vocabulary, read_qasm_as_in, read_with_vocabulary};
+use regraft_qasm::{
+    Era, Program, Vocabulary, read_qasm_as_in, read_with_vocabulary, with_blocks_kept,
+};
 
 /// Whether `job` cannot be fetched without its input files.
 ///
@@ -133,15 +135,20 @@ impl Source {
     /// The file's text, and what that holds. Fails unless it lowers to the gates of `stored`.
     fn read_as(&self, stored: &Original) -> anyhow::Result<(Vec<u8>, Program, Vocabulary)> {
         let path = self.path.display();
-        let text =
+        let mut text =
             regraft_files::read(&self.path).with_context(|| format!("cannot read {path}"))?;
         let (gates, circuit) = (stored.checker.library().gate_set(), stored.circuit());
-        let read = read_with_vocabulary(&text, gates);
-        let (mut program, vocabulary) = read.map_err(|error| anyhow!("{path}: {error}"))?;
+        let read =
+            |text: &[u8]| read_with_vocabulary(text, gates).map_err(|it| anyhow!("{path}: {it}"));
+        let (mut program, mut vocabulary) = read(&text)?;
+        // No such job has any, and the baseline reads this text again.
+        if program.frame.has_bodies() {
+            text = with_blocks_kept(&text);
+            (program, vocabulary) = read(&text)?;
+        }
         if program.circuit != *circuit {
-            let earlier = ([Era::Third, Era::Second].into_iter())
-                .filter_map(|era| read_qasm_as_in(&text, gates, era).ok())
-                .find(|(it, _)| it.circuit == *circuit);
+            let earlier = (read_qasm_as_in(&text, gates, Era::Second).ok())
+                .filter(|(it, _)| it.circuit == *circuit);
             (program, _) = earlier.with_context(|| self.is_not_held())?;
         }
         Ok((text, program, vocabulary))
@@ -215,6 +222,30 @@ mod tests {
     use regraft_rules::Library;
 
     use super::*;
+
+    #[test]
+    fn no_text_of_a_job_is_read_again_with_bodies() {
+        let text = b"OPENQASM 3.0; include \"stdgates.inc\"; qubit[2] q; cp(0.3) q[0],q[1];
+            def f(qubit a, qubit b) { cx a,b; h a; cx a,b; } f(q[0], q[1]);";
+        let library = Library::named("h-x-rz-cx").unwrap();
+        let gates = library.gate_set();
+        let (program, _) = read_qasm_as_in(text, gates, Era::Third).unwrap();
+        let checker = Arc::new(Checker::new(library.clone()));
+        let mut stored = Original::new(program.clone(), checker, None);
+        let (_, vocabulary) = read_with_vocabulary(text, gates).unwrap();
+        let baseline = Baseline::new(&stored, (text, &vocabulary), false).unwrap();
+        stored.baseline = baseline.without_bodies(gates).unwrap();
+        let reread = |it: &Original| read_with_vocabulary(&it.text().unwrap().unwrap(), gates);
+        assert_eq!(reread(&stored).unwrap().0.circuit, program.circuit);
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        let checked = Source::on_stored_pairs(file.path().into()).check(stored);
+        assert_eq!(
+            reread(&checked.unwrap()).unwrap().0.circuit,
+            program.circuit
+        );
+    }
 
     #[test]
     fn a_job_that_lowered_quantinuums_cp_is_of_its_file() {

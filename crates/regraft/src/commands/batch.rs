@@ -158,6 +158,7 @@ impl RecipeArgs {
             max_whole: self.max_whole,
             min_gain: self.min_gain.map(|it| it as u64),
             is_piece: false,
+            keeps_blocks: false,
         })
     }
 }

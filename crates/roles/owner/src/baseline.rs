@@ -23,8 +23,8 @@ use std::sync::OnceLock;
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{Directions, Extent, FileBytes, Gates, NonClifford, SlicedCircuit};
 use regraft_qasm::{
-    Basis, Program, Vocabulary, WrittenCounts, WrittenDirections, read_sliced, write_qasm,
-    written_extent,
+    Basis, Program, Vocabulary, WrittenCounts, WrittenDirections, read_sliced, with_blocks_kept,
+    write_qasm, written_extent,
 };
 use regraft_report::{Counts, Unchanged};
 
@@ -170,6 +170,19 @@ impl Baseline {
             text: Compressed::stored(reader.bytes()?)?,
             route: (is_routed.then(|| reader.bytes().map(Box::from))).transpose()?,
         }))
+    }
+
+    /// The same, but its text is read into these `gates` as it was before any block was a body.
+    pub fn without_bodies(mut self, gates: &Basis) -> anyhow::Result<Self> {
+        if let Some(source) = &mut self.source
+            && let text = source.text()?
+            && text.contains(&b'{')
+            && read_sliced(&text, gates, SlicedCircuit::MAX_LISTED_GATES)
+                .is_ok_and(|it| it.program.frame.has_bodies())
+        {
+            source.text = Compressed::of(&with_blocks_kept(&text))?;
+        }
+        Ok(self)
     }
 
     fn of(source: Source) -> Self {

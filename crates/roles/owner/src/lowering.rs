@@ -76,12 +76,30 @@ pub fn lower_after<G: Into<SlicedCircuit>>(
     (recipe, libraries): (&Recipe, &JobLibraries),
     read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
 ) -> anyhow::Result<Lowered> {
-    if recipe.is_piece {
-        return crate::huge::lower_piece(&text, recipe, libraries);
+    match recipe.is_piece {
+        true => crate::huge::lower_piece(&text, recipe, libraries),
+        false => lower_text(precedent, &text, (recipe, libraries), read),
     }
-    let reading = lower_into_its_library(&text, &recipe.rules, libraries, &read)?;
+}
+
+fn lower_text<G: Into<SlicedCircuit>>(
+    precedent: &Precedent<impl Candidate>,
+    text: &[u8],
+    (recipe, libraries): (&Recipe, &JobLibraries),
+    read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
+) -> anyhow::Result<Lowered> {
+    let reading = lower_into_its_library(text, &recipe.rules, libraries, &read)?;
+    if recipe.keeps_blocks && reading.0.frame.has_bodies() {
+        drop(reading);
+        return lower_text(
+            precedent,
+            &with_blocks_kept(text),
+            (recipe, libraries),
+            read,
+        );
+    }
     let devices = [reading.1.device_gates(), reading.1.plain_device_gates()];
-    let usual = settle(reading, &text, recipe, devices[0].is_some())?;
+    let usual = settle(reading, text, recipe, devices[0].is_some())?;
     let name = devices[1].unwrap_or_else(|| Library::builtin_names().next().expect("the default"));
     if !matches!(recipe.rules, RulesChoice::Auto)
         || devices[0] == devices[1]
@@ -93,8 +111,8 @@ pub fn lower_after<G: Into<SlicedCircuit>>(
     let likeness = precedent.likeness(&usual.input, |_| true);
     let plain = || {
         let rules = RulesChoice::builtin_with_lemmas(name.as_ref()).filter(|_| likeness < SAME)?;
-        let reading = lower_into_its_library(&text, &rules, libraries, &read).ok()?;
-        settle(reading, &text, recipe, devices[1].is_some()).ok()
+        let reading = lower_into_its_library(text, &rules, libraries, &read).ok()?;
+        settle(reading, text, recipe, devices[1].is_some()).ok()
     };
     let is_likelier = |it: &Lowered| {
         !it.input.is_huge() && precedent.likeness(&it.input, |it| it.has_diffs()) > likeness
@@ -293,6 +311,24 @@ mod tests {
         let counts = input.baseline_counts(input.counts().unwrap(), input.frame.written());
         let depths = counts.map(|it| [it.depth, it.two_qubit_depth]);
         assert_eq!(depths.unwrap(), [600, 300]);
+    }
+
+    #[test]
+    fn a_job_from_before_bodies_is_lowered_as_it_was_then() {
+        let text = b"OPENQASM 3.0; include \"stdgates.inc\"; qubit[2] q;
+            for int i in [0:3] { cx q[0],q[1]; cx q[1],q[0]; }";
+        let lowered = |stored: &[u8]| {
+            let recipe = Recipe::from_bytes(stored, None).unwrap();
+            let lowered = lower(&text[..], &recipe, &Default::default(), read_whole);
+            lowered.unwrap().input
+        };
+        let mut stored = Recipe::default().to_bytes();
+        assert!(lowered(&stored).frame.has_bodies());
+        stored[0] = 1;
+        let input = lowered(&stored);
+        let gates = input.checker.library().gate_set();
+        let (then, _) = read_qasm_as_in(text, gates, Era::Third).unwrap();
+        assert!(then.circuit == *input.circuit() && input.frame.matches(&then.frame));
     }
 
     #[test]

@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::depth::MaxDepth;
 
 /// The first byte of a stored recipe.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 5;
+/// That of one which [keeps blocks](Recipe::keeps_blocks). The rest is the same.
+const FORMAT_BEFORE_BODIES: u8 = 1;
 /// That of one with zeros, whose list comes next. The rest is a stored recipe without them.
 const FORMAT_WITH_ZEROS: u8 = 2;
 /// That of one with a least gain, which comes next. The rest is a stored recipe without it.
@@ -51,6 +53,8 @@ pub struct Recipe {
     pub min_gain: Option<u64>,
     /// Whether it is a [piece](crate::huge) of a larger one.
     pub is_piece: bool,
+    /// Whether it was stored before any block was a body. Its diffs and its result are of that reading.
+    pub keeps_blocks: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,6 +117,7 @@ impl Recipe {
             is_piece,
             min_gain,
             zero,
+            keeps_blocks,
         } = self.clone();
         let rules = match rules {
             RulesChoice::Auto => StoredRules::Auto,
@@ -153,7 +158,11 @@ impl Recipe {
             bytes.push(FORMAT_WITH_ZEROS);
             put_bytes(&mut bytes, zero.to_string().as_bytes());
         }
-        [bytes, vec![FORMAT], stored.to_bytes()].concat()
+        bytes.push(match keeps_blocks {
+            true => FORMAT_BEFORE_BODIES,
+            false => FORMAT,
+        });
+        [bytes, stored.to_bytes()].concat()
     }
 
     /// Reads [`Recipe::to_bytes`], given the library that was `attached`.
@@ -179,7 +188,7 @@ impl Recipe {
             }
             _ => (ZeroList::default(), bytes),
         };
-        let Some((&FORMAT, bytes)) = bytes.split_first() else {
+        let [format @ (FORMAT | FORMAT_BEFORE_BODIES), bytes @ ..] = bytes else {
             bail!("its options are stored in a format that this release does not know");
         };
         let Stored {
@@ -222,6 +231,7 @@ impl Recipe {
             is_piece,
             min_gain,
             zero,
+            keeps_blocks: *format == FORMAT_BEFORE_BODIES,
         })
     }
 }
@@ -354,6 +364,7 @@ mod tests {
             is_piece: true,
             zero: "3-5,anc,resets".parse().unwrap(),
             max_depth: MaxDepth::USUAL,
+            keeps_blocks: true,
         };
         let back = Recipe::from_bytes(&recipe.to_bytes(), None).unwrap();
         assert_eq!(
@@ -361,7 +372,7 @@ mod tests {
             (MaxDepth::USUAL, &recipe.zero)
         );
         assert_eq!((back.max_whole(), back.is_piece), (9_000, true));
-        assert_eq!(back.min_gain, Some(300));
+        assert_eq!((back.min_gain, back.keeps_blocks), (Some(300), true));
         assert!(matches!(back.rules, RulesChoice::Named(it) if it.name() == "rz-sx-x-cz"));
         assert!(matches!(back.coupling, CouplingChoice::Fixed(it) if *it == map));
         assert_eq!(
