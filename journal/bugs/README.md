@@ -448,6 +448,7 @@ The result was right by the specification, and its reader did not follow that.
 - [PennyLane refused statements that a result had split](split-statements-were-refused.md)
 - [A result returned its values in another order](values-changed-places.md)
 - [Braket's noise simulator skipped the gates of a verbatim box](verbatim-box-folded.md)
+- [A loop's variable hid a gate of its optimised body](local-name-hid-a-gate.md)
 
 ### A name or a statement was misread
 
@@ -701,6 +702,7 @@ It had stored less, or meant something else.
 - [`cluster up` hung over nodes of an earlier release](up-over-another-release.md)
 - [An upgrade took a small catalogue for leave to save on few hosts](upgrade-guessed-few-hosts.md)
 - [A change of `status --wait` had no upgrade step](wait-between-moves-had-no-upgrade-step.md)
+- [A stored job was read again with bodies](stored-job-read-with-bodies.md)
 
 ### A report or an error said the wrong thing
 

@@ -25,7 +25,7 @@ use self::parameters::Parameters;
 use crate::dialect::Dialect;
 use crate::error::Result;
 use crate::integers::Integers;
-use crate::keywords::{VERBS, begins_a_declaration, is_in_angles};
+use crate::keywords::{VERBS, begins_a_declaration};
 use crate::lexer::{Cursor, Token};
 use crate::namespace::{Namespace, Role};
 use crate::pair_finder::PairFinder;
@@ -304,8 +304,7 @@ impl<'r, 'a> Copier<'r, 'a> {
             let is_parameter = depth == 0 && !begins_a_declaration(word);
             if token == Token::Name && (is_parameter || !self.is_known(word)) {
                 self.namespace.declare(cursor, Role::Variable)?;
-                // It may hide any other name, since the subroutine's gates have only its parameters' and these.
-                (self.bodies.locals).extend(is_in_angles(word).then_some(word));
+                self.bodies.parameters.push(word);
             }
             self.take(cursor)?;
         }

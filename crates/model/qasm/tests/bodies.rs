@@ -45,7 +45,7 @@ fn each_kind_of_block_is_a_body_and_reads_back_once_its_gates_have_gone() {
         ("box { PAIR }", 2),
         ("{ PAIR }", 2),
         (
-            "for int x in {1, 2} for int j in [0:x] { x q[3]; if (c[0]) { PAIR } }",
+            "for int y in {1, 2} for int j in [0:y] { x q[3]; if (c[0]) { PAIR } }",
             3,
         ),
         (
@@ -148,6 +148,11 @@ fn a_file_in_which_a_block_hides_what_gates_name_has_no_bodies() {
         "input float w; box { PAIR rz(w) q[0]; float w = 1; }",
         "for int w in [0:1] { PAIR } input float w;",
         "box { PAIR int r; } qubit r;",
+        "for int x in [0:1] { PAIR y q[0]; }",
+        "box { PAIR bool sx; }",
+        "def f(qubit h, qubit b) { cz h,b; cz h,b; }",
+        "def f(qubit a, qubit b, float pi) { cz a,b; cz a,b; }",
+        "gate g a { pow(0.3) @ s a; } for int s in [0:1] { PAIR g q[0]; }",
         "def f(qubit a, qubit b) { cx a,b; cx a,b; } gate sxdg a { x a; }",
     ] {
         assert!(!program(text).frame.has_bodies(), "{text}");

@@ -1,7 +1,7 @@
 //! Real node processes on real sockets, seen as a user sees them.
 
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod bodies;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod carrying;
 mod clocks;
 mod compressed;

@@ -17,6 +17,8 @@ use crate::verbatim::bodies::{Bodies, Opening, Part};
 /// text. Fences on at least so many wires may have so many in all.
 const WIDE_FENCE: u64 = 64;
 const MAX_WIDE_WIRES: u64 = 1 << 22;
+/// The gates of the built-in libraries. A result may be spelt in others than it was searched in.
+const USUAL_GATES: &str = "h x sx rz rx cx cz ecr rxx rzz";
 
 /// What the bodies so far have in common.
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub(super) struct Opened<'a> {
     pub formals: Vec<Register>,
     /// The names that are declared in the statements.
     locals: FxHashSet<&'a str>,
+    /// Those of the subroutines' parameters.
+    parameters: FxHashSet<&'a str>,
     /// The wires of all their wide fences. Past the limit, bodies are left out, and the file is read again.
     wide_wires: u64,
     /// Whether a gate has been defined anew that a subroutine may have called. Braket would run the later one.
@@ -38,6 +42,7 @@ impl<'a> Reader<'a> {
     /// Appends the parts of the statement that `cursor` has just taken.
     pub(super) fn append_bodies(&mut self, cursor: &Cursor<'a>, bodies: Bodies<'a>) -> Result<()> {
         self.opened.locals.extend(bodies.locals);
+        self.opened.parameters.extend(bodies.parameters);
         let widths = bodies.parts.iter().map(Part::width);
         self.opened.wide_wires += widths.filter(|&it| it >= WIDE_FENCE).sum::<u64>();
         if self.opened.wide_wires > MAX_WIDE_WIRES {
@@ -98,19 +103,30 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
+    /// Whether a body may get a call of a gate with this `name`, though the file has none there.
+    fn may_lower_to(&self, name: &str) -> bool {
+        let library = self.gate_set.kinds().map(|it| self.gate_set.name(it));
+        let kept = (self.lowered.fences.named.iter()).filter(|_| !self.keeps_calls);
+        let kept = kept.map(|it| &*it.without_modifiers().name);
+        (library.chain(USUAL_GATES.split(' ')).chain(kept))
+            .any(|it| it == name || self.dialect.spelling(it) == name)
+    }
+
     /// The fewer blocks that may be bodies, if the file has shown that its bodies are not safe, or too large.
     pub(super) fn narrower_opening(&self) -> Option<Opening> {
         // A gate that is written where such a name is hidden would be another.
         let is_in_gates = |name: &&str| {
             self.registers.holds(name).is_some()
-                || is_in_angles(name)
                 || match self.namespace.role(name) {
                     Some(Role::Number(value)) => !value.is_constant(),
                     role => matches!(role, Some(Role::Subroutine)),
                 }
         };
         let (opened, pairs) = (&self.opened, &self.lowered.fences.pairs);
+        // A parameter may hide any other name, since a subroutine's gates are on its own qubits.
+        let mut all = opened.locals.iter().chain(&opened.parameters);
         if opened.locals.iter().any(is_in_gates)
+            || all.any(|name| is_in_angles(name) || self.may_lower_to(name))
             || opened.has_redefined_a_gate
             || opened.wide_wires > MAX_WIDE_WIRES
         {

@@ -85,6 +85,8 @@ pub(crate) struct Bodies<'a> {
     pub formals: Option<Registers<'a>>,
     /// The names that its blocks and loops declare.
     pub locals: Vec<&'a str>,
+    /// Those of a subroutine's parameters.
+    pub parameters: Vec<&'a str>,
     open: Open,
     /// The positions of the parts that are on all the wires of the statement at the top.
     on_all_wires: Vec<usize>,
