@@ -237,6 +237,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The last diffs of a final result](last-diffs.md)
 - [The bodies of loops, conditions and subroutines](bodies.md)
 - [Compressed inputs](compressed-inputs.md)
+- [Keeping Toffoli gates whole](kept-gates.md)
 
 ## Bugs
 

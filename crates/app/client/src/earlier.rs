@@ -436,6 +436,7 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
     let path = path.filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
     let text = bytes_of(path)?;
+    let text = (program.frame.kept_gates().imposed_on(&text)?).unwrap_or(text);
     let read = |gates| read_program(&text, gates, original).map(|it| it.0);
     let is_same = read(own.gate_set()).is_ok_and(|it| {
         program.frame.matches(&it.frame) && root_id(&it.circuit, own.id()) == original.root_id()

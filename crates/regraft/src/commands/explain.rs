@@ -11,7 +11,7 @@ use regraft_check::{
 };
 use regraft_circuit::Gates;
 use regraft_client::bytes_of;
-use regraft_qasm::{Program, read_qasm_as_in};
+use regraft_qasm::{KeptGates, Program, read_qasm_as_in};
 use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
@@ -33,6 +33,9 @@ pub struct Args {
     /// built-in one that the proof names
     #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
     rules: PathBuf,
+    /// The gates that the job kept whole
+    #[arg(long, value_name = "LIST")]
+    keep_gates: Option<KeptGates>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -41,6 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let proof = proofs_in(&file).next().unwrap_or_default();
     let library = edition_for(rules.for_proof(library_of(proof)), proof);
     let (source, lowering) = (bytes_of(&args.input)?, lowering_for(&library, proof));
+    let source = (args.keep_gates.unwrap_or_default().imposed_on(&source)?).unwrap_or(source);
     let checker = Checker::new(library);
     let explained = |mut input: Program| {
         if let Some(reduced) = reduced_by((&lowering, &input), (proof, None))? {

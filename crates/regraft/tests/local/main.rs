@@ -11,6 +11,7 @@ mod directions;
 mod error_rates;
 mod folder;
 mod harness;
+mod kept_gates;
 mod large_angles;
 mod large_inputs;
 mod layouts;

@@ -168,6 +168,8 @@ fn lowered(
     if given.checker.library().is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(given.sliced_program());
     }
+    let marked = given.frame.kept_gates().imposed_on(text)?;
+    let text = marked.as_deref().unwrap_or(text);
     let read = |era| read_sliced_as_in(text, lowering.gate_set(), MAX_WHOLE_GATES, era);
     let program = read(given.frame.era())?.program;
     // Its kept calls may have been lowered, so that it could be placed.

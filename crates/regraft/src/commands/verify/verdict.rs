@@ -11,8 +11,8 @@ use regraft_check::{
 use regraft_circuit::{Cost, Directions, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice, bytes_of};
 use regraft_qasm::{
-    Basis, Era, Program, QasmError, SlicedFile, WrittenDirections, ZeroList, read_as_written,
-    read_sliced_as_in,
+    Basis, Era, KeptGates, Program, QasmError, SlicedFile, WrittenDirections, ZeroList,
+    read_as_written, read_sliced_as_in,
 };
 use regraft_rules::{Library, RulesChoice};
 
@@ -48,6 +48,9 @@ pub fn verdict(
     let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
     libraries.dedup_by_key(|it| it.id());
     let result = bytes_of(output)?;
+    // Whichever gates both files keep whole, a valid proof shows that they are equal.
+    let kept = KeptGates::marked_in(&result).map_err(|it| anyhow!("{}: {it}", output.display()))?;
+    let text = kept.imposed_on(&text)?.unwrap_or(text);
     let circuits = [(input, &*text), (output, &*result)];
     let eras = eras_of(proofs_in(&file).next().unwrap_or_default());
     let by = |library: &Arc<Library>| {
