@@ -154,6 +154,17 @@ mod tests {
     }
 
     /// So a step keeps a circuit on its pairs, in their directions, and within its depth.
+    /// The most of these `gates` on a path from the wire `start` to each wire, if there is one.
+    fn longest_paths(gates: &[[u32; 2]], start: usize) -> [Option<u32>; 3] {
+        let mut lengths = [None; 3];
+        lengths[start] = Some(0);
+        for [a, b] in gates.iter().map(|it| it.map(|wire| wire as usize)) {
+            let length = lengths[a].max(lengths[b]).map(|it| it + 1);
+            (lengths[a], lengths[b]) = (length, length);
+        }
+        lengths
+    }
+
     #[test]
     fn no_rule_adds_a_pair_a_direction_a_layer_or_a_t_gate() {
         let library = Library::named("rz-rx-rzz").unwrap().with_lemmas();
@@ -169,9 +180,10 @@ mod tests {
                         .map(|it| it.wires),
                 )
             });
-            let mut rest = left.iter();
-            let comes_next = |&[a, b]: &[u32; 2]| rest.any(|it| [[a, b], [b, a]].contains(it));
-            assert!(right.iter().all(comes_next), "{own:?}");
+            for start in 0..3 {
+                let [old, new] = [&left, &right].map(|it| longest_paths(it, start));
+                assert!(new.iter().zip(old).all(|(&new, old)| new <= old), "{own:?}");
+            }
             assert!(right.iter().all(|it| left.contains(it)), "{own:?}");
             let [before, after] = sides.map(|it| NonClifford::of(&it, library.gate_set()));
             assert!(!after.exceeds(before), "{own:?}");
