@@ -353,6 +353,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [`status --wait` called the peers of a silent node down](wait-blamed-healthy-nodes.md)
 - [A client with no memory left overran `--time` by half a minute](wait-for-memory-overran.md)
 - [A circuit that waited to be placed missed its deadline, or got no result](waiting-to-be-placed.md)
+- [A local batch of thousands of files hung](large-local-batch-hung.md)
 
 ### Work waited behind other work
 

@@ -190,7 +190,10 @@ impl Link {
                         first if !is_relaying && first.is_some() && first == unreached.as_ref() => {
                             Carriage::Relayed
                         }
-                        _ if is_large => Carriage::Empty,
+                        // In a run with no cluster there is one contact, which names no voters.
+                        first if is_large && (first.is_some() || self.first.len() > 1) => {
+                            Carriage::Empty
+                        }
                         _ => Carriage::Plain,
                     };
                     is_relaying |= carriage == Carriage::Relayed;

@@ -91,3 +91,27 @@ async fn a_heartbeat_waits_for_news_and_an_upload_has_its_owner_at_once() {
     );
     assert_eq!(link.now_ms() / 1_000, 31);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_of_thousands_of_files_is_taken() {
+    let controller = Controller::alone(Settings {
+        repair_after_ms: 0,
+        allows_few_hosts: true,
+    });
+    let submission = Submission {
+        id: "night".into(),
+        name: None,
+        priority: 0,
+        time_ms: 60_000,
+        keep_ms: None,
+        gates: 1,
+    };
+    let names = (0..4_000).map(|it| format!("{it}.qasm")).collect();
+    let link = controller.link();
+    let proposal = link.propose(vec![Command::Submit(submission, names)]);
+    let outcomes = tokio::time::timeout(Duration::from_secs(60), proposal).await;
+    assert!(matches!(
+        outcomes.unwrap().unwrap()[..],
+        [Ok(Applied::Job(_))]
+    ));
+}
