@@ -233,6 +233,7 @@ fn a_statement_that_only_looks_like_a_diagonal_gate_loses_a_value() {
     for (head, fence, is_known) in [
         (included, "if (c[0]) { cz q[1], q[0]; }", true),
         (included, "if (c == 1) z q[0];", true),
+        ("def z(qubit a) { x a; }", "if (c[0]) z q[0];", false),
         (included, "if (c[0]) { cz q[1], q[0]; x q[0]; }", false),
         (included, "if (c[0]) { z q[0]; } else { x q[0]; }", false),
         (included, "if (c[0]) z q[0]; else x q[0];", false),
@@ -258,14 +259,6 @@ fn a_statement_that_only_looks_like_a_diagonal_gate_loses_a_value() {
         case.input = read_qasm(text.as_bytes(), case.library.gate_set()).unwrap();
         assert_eq!(case.two_qubit() == 0, is_known, "{fence}");
     }
-}
-
-#[test]
-fn an_opaque_gate_with_the_name_of_a_diagonal_one_loses_a_value() {
-    let mut case = Case::new("0", "");
-    let text = "OPENQASM 2.0; opaque z a; qreg q[2]; creg c[1]; if(c==1) z q[0]; CX q[0],q[1];";
-    case.input = read_qasm(text.as_bytes(), case.library.gate_set()).unwrap();
-    assert_eq!(case.two_qubit(), 1);
 }
 
 #[test]

@@ -39,8 +39,9 @@ impl Frame {
         // The rungs of a ladder that have led to its apex, those that are still to follow it, and its passage.
         let (mut down, mut up, mut ladder) = (0_usize, 0_usize, Passage::Forgets);
         let mut diagonal = Vec::from_iter(DIAGONAL.split(' '));
-        for declaration in &self.texts.declarations {
-            let pairs = words(declaration).zip(words(declaration).skip(1));
+        // A subroutine or a calibration may be defined by a statement.
+        for text in self.texts.declarations.iter().chain(&self.texts.statements) {
+            let pairs = words(text).zip(words(text).skip(1));
             for (_, name) in pairs.filter(|it| is_among("gate opaque def defcal", it.0)) {
                 diagonal.retain(|&it| it != name);
             }
