@@ -476,6 +476,7 @@ Scopes, definitions and names that clash.
 - [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
 - [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
+- [`--zero` took a subroutine for the standard gate of its name](subroutine-taken-for-a-diagonal-gate.md)
 
 ### Qiskit or pytket did something else
 
