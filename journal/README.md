@@ -80,6 +80,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Swaps in cz and ecr](alignment.md)
 - [A faster first pass, and cheap gains first](first-pass-speed.md)
 - [Budgets for the stages, and the regression on two million gates](stage-budgets.md)
+- [Sprints: when not even the quick stages can finish](sprints.md)
 - [Wins wait in the tile, and are folded on the way out](backlog.md)
 - [Windows that are not convex](windows.md)
 - [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
