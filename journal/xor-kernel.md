@@ -29,6 +29,7 @@ Alone, on two to four random graphs of 24 to 56 qubits.
 | Ten blocks in 16 start from a gate and its killer, not seven | −0.8% | Yes |
 | No block starts from two uses of one value | −0.4 and −1.6%, in two plain comparisons | Yes |
 | Half of the uphill steps take three gates, not two | −0.5% | Yes |
+| Two opposed gates in a row are drawn where a lane is pinned; everywhere | −0.8% with no permuting; +1.2% with it | Where pinned |
 | Blocks of three gates, not four | +0.6%, in 5% less time | No |
 | Four more moves in time for each step | −0.3%, in 26% more time | No |
 | A gate with no term among its three values costs more | +3.0% | No |

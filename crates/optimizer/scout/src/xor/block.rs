@@ -161,6 +161,8 @@ impl Block {
                 let ending = &goal.ending[lane][usize::from(code & 7)];
                 choice = from_fn(|length| choice[length] & ending[length]);
             }
+        } else {
+            choice = from_fn(|length| choice[length] & goal.direct[length]);
         }
         if self.starts[2] == NEVER {
             choice = from_fn(|length| choice[length] & goal.narrow[length]);

@@ -46,6 +46,7 @@ pub(super) struct Way {
     /// The code that each lane ends with.
     pub exits: [u8; 3],
     pub length: u8,
+    is_roundabout: bool,
 }
 
 /// One word, as what is replaced.
@@ -77,6 +78,8 @@ pub(super) struct Goal {
     pub ending: [[Choice; 8]; 3],
     /// Those that leave the last lane alone.
     pub narrow: Choice,
+    /// Those that are not [roundabout](is_roundabout).
+    pub direct: Choice,
     /// By length and bit, a word. Few ways fill the bits many times over, so that each is about as likely.
     pub words: [[u16; 64]; MAX_GATES + 1],
 }
@@ -114,6 +117,7 @@ impl Way {
             slots: [[SPARE; 2]; 8],
             exits: STARTS,
             length: gates(word).count() as u8,
+            is_roundabout: is_roundabout(word),
         };
         let mut fronts = [0, 1, 2];
         (0..3).for_each(|lane| way.slots[usize::from(STARTS[lane])] = [lane as u8; 2]);
@@ -184,6 +188,7 @@ impl Goal {
             mixing: from_fn(|lanes| choice(&|way| mixes(way, lanes))),
             ending: from_fn(|lane| from_fn(|code| choice(&|way| ends(way, lane, code)))),
             narrow: choice(&|way| !way.inputs.contains(&2) && !way.controls.contains(&2)),
+            direct: choice(&|way| !way.is_roundabout),
             words: from_fn(|length| from_fn(|bit| *by_length[length].get(bit).unwrap_or(&0))),
         }
     }
@@ -216,7 +221,6 @@ impl Tables {
         for all in words.chunk_by(|a, b| key(a).0 == key(b).0) {
             let mut different = all.to_vec();
             different.dedup_by_key(|word| key(word));
-            different.retain(|&word| !is_roundabout(word.into()));
             let goal = Goal::new(&ways, &different, &mut rng);
             for word in all {
                 let way = &ways[usize::from(*word)];
