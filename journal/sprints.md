@@ -27,6 +27,15 @@ The search alone, with a budget of tries, which repeats exactly. The last six ha
 | `ae_integral_n12` | 5 | 22,177 | **22,190** |
 | Four others | 2 to 8 | | The same |
 
+Whole runs with release builds, one core each, in three alternating runs (`benchmarks/short_runs.py`). tzap's own time differed by up to 70% between them.
+
+| Of nine, fewer than tzap and on time, in | Its time | 1.5 times | Twice | Three times |
+|---|--:|--:|--:|--:|
+| Before | 4, 5, 5 | 4, 7, 6 | 7, 7, 7 | 8, 9, 8 |
+| With sprints | 6, 5, 7 | 7, 8, 8 | 7, 7, 7 | 8, 9, 9 |
+
+The two Fourier circuits now win in tzap's time in two runs of three, where they never did. `adder_2048` still needs 1.5 to 3 times that time, and **the multiplier about three, as before.** `qftadd_512` was late in two runs of twelve, against three.
+
 ## What failed
 
 | Tried | Result |

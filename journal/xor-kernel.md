@@ -74,6 +74,23 @@ One core, 1.5 ms a gate, single runs, all verified. The first three circuits and
 | `qaoa_reg5_n50_p6` | 1,500 | 1,245 | 1,244 |
 | `qaoa_reg6_n24_p12` | 1,728 | 1,194 | 1,113 |
 
+New random graphs and two public circuits, with release builds on idle cores. Medians of three alternating runs, all verified. They have 3,500 to 10,000 gates, so 6 s is about 1 ms a gate.
+
+| `cx` left | In | Before, 6 s | Now | Before, 36 s | Now |
+|---|--:|--:|--:|--:|--:|
+| Degrees 7 to 9 | 3,400 | 2,492 | 2,334 | 2,206 | 2,190 |
+| Degrees 3 to 5, `rx` | 1,950 | 1,640 | 1,594 | 1,587 | 1,514 |
+| Near neighbours in a plane, `ry` | 3,520 | 2,046 | 1,939 | 1,902 | 1,893 |
+| Hubs, `u3` | 2,946 | 2,218 | 2,057 | 2,022 | 1,944 |
+| Calls on parts of 120 qubits, with `h` between | 4,480 | 3,478 | 3,340 | 3,195 | 3,085 |
+| Warm-start mixers and fields | 1,620 | 1,170 | 1,158 | 1,138 | 1,131 |
+| `qaoa_reg4_n100_p10` | 4,000 | 3,490 | 3,490 | 3,457 | **3,459** |
+| `qaoa_reg6_n24_p12` | 1,728 | 1,183 | 1,124 | 1,113 | 1,109 |
+| All | 23,644 | 17,717 | 17,036 | 16,620 | 16,325 |
+
+That is 3.8% and 1.8% fewer. Interpolated in the logarithm of time, the count of 6 s would have taken three times as long, and that of 36 s before now takes 17 s. So **whole runs gain two to three times, not seven.** I did not find
+out how much of that gap is due to walks, near scouts and short passes, which keep their shares of the time. Twenty calls on 200 qubits kept 13,542 `cx` after 20 s on seven cores, against 13,949.
+
 ## Periods where the graph changes
 
 Calls on different graphs passed the test for [periods](periods.md), since each product repeats and the old gates host them all. The search then took 4 to 5% of those runs, and up to half of a short job on many
