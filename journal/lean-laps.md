@@ -106,3 +106,33 @@ No program here had a part in tuning, but the public circuits with a star had.
 Proofs are up to half longer on one thread, and shorter on the two largest.
 
 The five small ones had 10 to 11 ms a gate. After a fifth of their time they were 2 to 16% above their last count, where they had been 18 to 48% above. After a tenth, only one had been swept.
+
+Three new programs of 7,000 gates had 15 ms a gate on one busy core, once each, all verified:
+
+| | `bfebd4b7` | Before | After | After, at a tenth; a fifth of the time |
+|---|--:|--:|--:|--:|
+| QAOA, 36 qubits | 1,870 | 1,777 | 1,707 | 2,139; 1,883 |
+| Four kernels, 42 | 1,810 | 1,679 | 1,656 | 1,931; 1,931 |
+| All kernels, 49 | 1,216 | 1,084 | 1,059 | 1,227; 1,227 |
+
+That is 10% fewer than `bfebd4b7`, where the aim was 20%.
+
+## Tiles for a crowd
+
+Leases cover at most four fifths of a circuit, so a lap that takes most of the time would leave the rest for later. The tiles of a lap now cover it, one for each worker.
+**I could not show a gain by that.** On four threads of an overloaded machine, in 45 s:
+
+| | Old tiles | New tiles | `bfebd4b7` |
+|---|--:|--:|--:|
+| The program on 390 qubits | 38,677; 35,459 | **40,791**; 35,093 | 43,136 |
+| Generated, 100,000 gates | 18,446 | 18,564 | |
+
+In all of those but the worst, one worker did all laps. By reading, the holder of a fresh circuit asks for no lease until its first pass is through or half the time has gone, and laps come in the middle of that pass.
+If its lean lap has placed nothing by then, a crowd cuts the tile and that work is lost.
+
+## What is left
+
+- That holder should hand a large circuit to the crowd after the first lap, or else keep it to the end.
+- Opening laps overrun their tries. The first takes about 70 µs a gate however few it has, and a region shows nothing until it is through.
+- A wide tile could be swept early too, if the Clifford prover took a new route in instalments.
+- The beam, the annealer and the sweeps are as fast as they were.
