@@ -157,5 +157,6 @@ Both now use `planner`, which takes and gives seconds.
 How results are lined up before those moments still differs, on purpose. A local run must tell its owners the end of search when they begin, since their rounds are planned by it. A client gives deadlines at the last moment, by its measured pace.
 And the queue would trickle a huge batch out one result at a time, which measures the disk's delay and not its rate. That was judged on paper.
 
-A short run returned 10 to 30% early, and on a large circuit in 0.6 s had no search at all. Its last diffs got two thirds of the time of writing, by the circuit's size. But a short search leaves few diffs:
-for 200,000 gates in 1 s on one core they took 20 ms of 122. They now get at most 6% of the cores' time. The cutoff has not moved, so no run is later for it.
+A short run still returns 10 to 30% early. Its last diffs get two thirds of the time of writing, and for 200,000 gates in 1 s on one core they took 20 ms of 122. So I capped that at 6% of the cores' time, with the same cutoff.
+The run returned 40 ms later, but cut 4.2% instead of 7.0%, and in 3 s 12.1% instead of 15.2%. Those are single runs on a busy machine, of builds that differed in more, but nothing spoke for the cap, and I took it out.
+A last harvest that misses the cutoff probably costs more than the further search gains.

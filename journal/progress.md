@@ -59,3 +59,7 @@ A job of under 10 minutes gives storing nodes less than a takeover needs, so los
 | A frozen disk, in a job of 30 s | Running 700 s late | On time |
 | An owner cut from its files, in a job of 10 s | Running 752 s late | On time |
 | All large workers gone | Running until one joins | Ends 1 s after its deadline, with the cause |
+
+The cut was made on a storing owner, since no worker owns a circuit in that small job any more.
+Of 40 simulated jobs of 30 s whose owner and one more node had a lasting fault, all were final, and 39 within a second of their deadline. The other, with two disks whose syncs took up to 8 s, was 3.9 s late. I did not find why.
+An owner that is killed or paused 2.5 s before the deadline of a job of 20 s makes it 1.8 or 3.0 s late.

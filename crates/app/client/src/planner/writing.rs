@@ -17,8 +17,6 @@ const MOST_ALIKE: f64 = 16.0;
 const DRAIN_SPREAD: usize = 4;
 /// That is without the reading back.
 const DRAIN_PER_WRITE: f64 = 0.65;
-/// A short search leaves few diffs, however large its circuits. They take at most this share of its cores' time.
-const MOST_DRAIN_SHARE: f64 = 0.06;
 /// The list of diffs and the leases grow with the time spent, so each stage also gets a share of it.
 const WRITE_SHARE: f64 = 0.007;
 const DRAIN_SHARE: f64 = 0.006;
@@ -155,7 +153,7 @@ impl Forecast {
             + DRAIN_SHARE * time_s
             + (LAST_REWRITE_SHARE * time_s).min(LAST_REWRITE_S)
             + looks_s.min(MOST_MEASURED_SHARE * time_s)
-            + diffs_s.min(MOST_DRAIN_SHARE * cores as f64 * cutoff_s.max(0.0));
+            + diffs_s;
         Moments {
             search_end: (cutoff_s - drain_s).max(0.0),
             cutoff: cutoff_s.max(0.0),
@@ -239,13 +237,6 @@ mod tests {
             let [_, kept_s] = kept_s(time_s, cores, guessed, &[read]);
             assert!(kept.contains(&kept_s), "{case}: {kept_s}");
         }
-    }
-
-    #[test]
-    fn a_short_search_of_a_large_circuit_keeps_little_time_for_its_last_diffs() {
-        let read = [(400_000, 400_000, 0.05, Spelling::None)];
-        let [searched_s, cut_off_s] = kept_s(0.6, 1, &[400_000], &read);
-        assert!(searched_s - cut_off_s < 0.07, "{searched_s} {cut_off_s}");
     }
 
     #[test]
