@@ -43,22 +43,55 @@ At 0.5 ms a gate:
 | No heat | −0.50% | +0.60% |
 | All but the last | −0.85% | +0.18% |
 | All, and the far scout joins at 12 tries a gate | −1.02% | +0.76% |
+| and a trek may have 30 steps for each `cx`, not 100 | −0.99% | +0.74% |
 | The same, with 0.3 of the heat | −1.01% | +0.14% |
 
 With no heat, `shor_n18`, `select_hubbard_8x8` and a molecule keep 3 to 8% more. At 1.5 ms a gate, with a quarter of the heat:
 
 | | Mixed | Others | Both, after a quarter of the time |
 |---|--:|--:|---|
-| Each trek is as long as all search before it | −0.97% | −0.01% | −0.6%, −0.6% |
+| **Each trek is as long as all search before it** | −0.97% | −0.01% | −0.6%, −0.6% |
 | and a method's least share is 0.05, with half the memory | −1.00% | +0.05% | −1.1%, −0.7% |
 | and **heat is drawn from a third to three times** that | −0.88% | −0.47% | −0.6%, −1.5% |
-| or it grows with the `cx` for each rotation | −0.86% | −0.23% | −0.9%, −1.1% |
+| or heat grows with the `cx` for each rotation | −0.86% | −0.23% | −0.9%, −1.1% |
 | or near treks keep all their heat | −0.78% | −0.36% | −0.9%, −1.2% |
 | or treks are twice as long; half as long | −0.84%; −0.72% | +0.11%; −0.12% | |
 | or nothing is sifted | −0.71% | +0.04% | −1.1%, −0.8% |
 
+The bold rows are kept. The least share and the memory are as they were, and so are the 100 steps. The kept mix was not swept again. Each row with *or* changes the second.
+
 So cool treks need not be one long one. Doubling lengths end no worse than a last pass of 82% of the stay, and never hold more than half of the search unsaved.
+Sweeps under a coupling and the kernel for QAOA do melt what they are given, so they keep their one long pass, which saves nothing until it ends.
 `bwt_n21`, which repeats, is 1 to 3% worse in most of these rows, and `shor_n18` 2%.
+
+## On a cluster
+
+`benchmarks/batch.py`, with two batches of 30 programs and 470,000 gates. These builds had neither the kernel for QAOA nor the lean lap. Every result verified. The counts are of the unrouted circuits, and runs differ by about 300.
+
+| | First batch | Second batch |
+|---|---|---|
+| Four workers, 150 s: before | 83,133 | 83,300 |
+| With doubling treks, and a least share of 0.05 | 82,817 | 82,889 |
+| 32 workers, 22 s: before | 84,264; 84,146 | 84,386; 84,442 |
+| With doubling treks, and a least share of 0.05 | 84,149; 84,613 | 84,308; 85,514 |
+| With the earlier share, and no trek once a lease is over | 84,415; 83,564 | 84,751; 84,709 |
+
+**So a crowd gains nothing, and eight times the cores still leave 1.5 to 2% more.** Its tiles have 1,000 to 3,000 `cx`, whose borders take a good part of a trek's gain, and it searches for only 17 s of the 22.
+
+A worker stayed for as long as a trek was under way whenever it looked. With short gaps between treks, one gave 18 s to a circuit that had stopped gaining after one. Now no trek begins once the lease is over.
+
+**The large circuits still get too little.** The 21 small circuits of flat families have 37% of the gates, a fifth of the late gain, and 180 to 280 s of the 550. I did not find all of the cause. By reading, a crowd can grow only as fast as its
+long treks end, since a newcomer needs room, and one that is turned away goes back to its small circuit for another trek. Four runs each, as the mean of both batches:
+
+| | `cx` left | Seconds for mixed circuits and QAOA |
+|---|--:|--:|
+| As kept | 84,360 | 224 |
+| A worker renews an old quote before it moves, a steward discounts treks under way, and keeps room for a second worker | 84,584 | 244 |
+| and assumes a quarter of the gain for a stalled circuit | 84,561 | 217 |
+| and treks are three times as long | 84,633 | 245 |
+| or eight times, and twice as hot | 85,207 | 219 |
+
+None is kept. The commit "Go back to the earlier quotes" takes out the second row. Larger tiles, stays of twice the share, and tiles sized for the fair crowd gave nothing in two runs each.
 
 ## What failed
 
