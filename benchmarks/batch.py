@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 
-def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> Any:
+def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> dict[str, Any]:
     def run(*words: str | Path) -> None:
         done = subprocess.run([args.program, *words], capture_output=True, text=True)
         assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
@@ -26,10 +26,10 @@ def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> Any:
     finally:
         run("cluster", "down", f"--dir={folder}")
     run("verify", args.batch, out)
-    return json.loads((out / "report.json").read_text())
+    return dict(json.loads((out / "report.json").read_text()))
 
 
-def summary(report: Any) -> str:
+def summary(report: dict[str, Any]) -> str:
     kinds: dict[str, Counter[str]] = defaultdict(Counter)
     for circuit in report["circuits"]:
         for kind in circuit["name"].split("_")[0], "all":

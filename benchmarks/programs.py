@@ -1,6 +1,6 @@
 """Writes a batch of programs that shares no code with `regraft generate`.
 
-A program calls textbook kernels on registers. The largest mix all kinds, and the others keep to one.
+A program calls textbook kernels on registers. The largest mix all kinds, and most keep to one.
 """
 
 import argparse
@@ -162,7 +162,8 @@ KINDS: dict[str, list[Kernel]] = {
 
 def routed(gates: list[Gate], width: int) -> list[Gate]:
     """On a square grid, with swaps that walk each pair together, and leave them there."""
-    side, out = math.isqrt(width - 1) + 1, []
+    side = math.isqrt(width - 1) + 1
+    out: list[Gate] = []
     sites = list(range(side * side))
     for name, qubits in gates:
         while len(qubits) == 2:
@@ -175,7 +176,7 @@ def routed(gates: list[Gate], width: int) -> list[Gate]:
             out += [("cx", on) for on in ((here, near), (near, here), (here, near))]
             sites[here], sites[near] = sites[near], sites[here]
         out.append((name, tuple(sites.index(it) for it in qubits)))
-    return [*out]
+    return out
 
 
 def program(kind: str, gates: int, width: int, seed: int) -> str:

@@ -80,7 +80,7 @@ Sweeps under a coupling and the kernel for QAOA do melt what they are given, so 
 
 A worker stayed for as long as a trek was under way whenever it looked. With short gaps between treks, one gave 18 s to a circuit that had stopped gaining after one. Now no trek begins once the lease is over.
 
-**The large circuits still get too little.** The 21 small circuits of flat families have 37% of the gates, a fifth of the late gain, and 180 to 280 s of the 550. I did not find all of the cause. By reading, a crowd can grow only as fast as its
+**The large circuits still get too little.** The 18 circuits of flat families have 37% of the gates, a fifth of the late gain, and 180 to 280 s of the 550. I did not find all of the cause. By reading, a crowd can grow only as fast as its
 long treks end, since a newcomer needs room, and one that is turned away goes back to its small circuit for another trek. Four runs each, as the mean of both batches:
 
 | | `cx` left | Seconds for mixed circuits and QAOA |
