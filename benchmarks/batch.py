@@ -20,12 +20,13 @@ def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> dict[str
 
     out, cluster = folder / "out", f"--cluster={folder}/cluster.toml"
     sizes = f"--nodes={args.nodes}", f"--threads={args.threads}"
+    rules = [f"--rules={args.rules}"] if args.rules else []
     try:
         run("cluster", "up", *sizes, f"--dir={folder}")
-        run("optimize", args.batch, f"--time={seconds}s", f"--out={out}", cluster, *args.options)
+        run("optimize", args.batch, f"--time={seconds}s", f"--out={out}", cluster, *rules)
     finally:
         run("cluster", "down", f"--dir={folder}")
-    run("verify", args.batch, out)
+    run("verify", args.batch, out, *rules)
     return dict(json.loads((out / "report.json").read_text()))
 
 
@@ -49,7 +50,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--threads", type=int, default=4, help="of each node")
     parser.add_argument("--seconds", type=float, nargs="+", default=[22], help="of each job")
-    parser.add_argument("--options", nargs="*", default=[], help="more for `optimize`")
+    parser.add_argument("--rules", type=Path, help="a library in place of the built-in one")
     args = parser.parse_args()
     for seconds in args.seconds:
         with tempfile.TemporaryDirectory() as folder:

@@ -93,6 +93,20 @@ long treks end, since a newcomer needs room, and one that is turned away goes ba
 
 None is kept. The commit "Go back to the earlier quotes" takes out the second row. Larger tiles, stays of twice the share, and tiles sized for the fair crowd gave nothing in two runs each.
 
+## On batches that had no part in tuning
+
+Seeds 7 to 10 of `benchmarks/programs.py`, each build with its defaults, both with the kernel for QAOA and the lean lap. Every result verified. These are the `cx` left in the unrouted circuits, and each figure is one run.
+
+| Seed | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|
+| Four workers, 60 s: before | 89,096; 89,535 | 83,488; 83,416 | 82,290 | 86,992 |
+| After | 88,558; 88,554 | 82,712; 82,825 | 81,155 | 85,838 |
+| 32 workers, 22 s: before | 88,417 | 82,893 | 80,812 | 86,204 |
+| After | 88,519 | 82,773 | 81,263 | 86,192 |
+
+Four workers leave 1.0% fewer. Three quarters of that is in QAOA, which gets a third more of the time, and the mixed circuits keep 0.5% fewer. A crowd is level.
+Routed circuits are level too, but for one run of four workers that kept 12,055, against 10,827 to 11,124.
+
 ## What failed
 
 - **Pieces, with time by their recent gain.** On four mixed circuits, 200 steps for each `cx` removed 1,396 with the circuits whole, and 1,166 in pieces of 1,000 `cx`. A pilot and time by its gain removed 1,145.
