@@ -104,7 +104,7 @@ Seeds 7 to 10 of `benchmarks/programs.py`, each build with its defaults, both wi
 | 32 workers, 22 s: before | 88,417 | 82,893 | 80,812 | 86,204 |
 | After | 88,519 | 82,773 | 81,263 | 86,192 |
 
-Four workers leave 1.0% fewer. Three quarters of that is in QAOA, which gets a third more of the time, and the mixed circuits keep 0.5% fewer. A crowd is level.
+Four workers leave 1.0% fewer. Four fifths of that is in QAOA, which gets a third more of the time, and the mixed circuits keep 0.5% fewer. A crowd is level.
 Routed circuits are level too, but for one run of four workers that kept 12,055, against 10,827 to 11,124.
 
 ## What failed
