@@ -158,7 +158,9 @@ impl Run<'_, '_> {
             cnots: draft.cost.two_qubit,
             work,
         });
-        laps.is_unclaimed = laps.has_lapped;
+        // Within a first pass the worker may not ask for a lease until half of the time has gone into this lap.
+        let asks_late = style.only_refines && !self.tile.has_had_first_pass;
+        laps.is_unclaimed = laps.has_lapped && !asks_late;
         Some(())
     }
 }
