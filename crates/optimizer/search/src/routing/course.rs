@@ -38,8 +38,8 @@ const REGION_CNOTS: usize = MAX_REWRITE_STEPS / 220;
 const LEAST_CNOTS_A_QUBIT: usize = 60;
 /// Each of a region's two brief turns of sweeps has one part in this many of what rerouting has. With fewer tries
 /// for each CNOT than the second number, the first takes longer to prove than it is worth.
-const BRIEF_PART: f32 = 18.0;
-const LEAST_BRIEF_TRIES: f32 = 200.0;
+const BRIEF_PART: f32 = 24.0;
+const LEAST_BRIEF_TRIES: f32 = 150.0;
 /// A region whose route is worth a smaller share of the usual time was hardly routed. Sweeps would hide its periods.
 const LEAST_ROUTING_SHARE: f32 = 0.3;
 /// The share of the stay that a course takes if it only sweeps.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// The share of a tile's time that an opening lap takes. One that would have under the second number of tries for
 /// each gate takes more, up to the last share.
-const OPENING_SHARE: f32 = 0.055;
+const OPENING_SHARE: f32 = 0.04;
 const USUAL_TRIES: f32 = 700.0;
 const MOST_OPENING_SHARE: f32 = 0.25;
 /// The fewest and the most tries for each gate of an opening lap.
@@ -226,13 +226,13 @@ mod tests {
     fn one_brief_lap_opens_and_the_lean_lap_has_most_of_the_time() {
         assert_eq!(laps(10_000, 0), [(20, false)]);
         assert_eq!(laps(10_000, 400), [(100, false), (90, true)]);
-        assert_eq!(laps(10_000, 30_000), [(1650, false), (17_010, true)]);
+        assert_eq!(laps(10_000, 30_000), [(1200, false), (17_280, true)]);
         assert_eq!(laps(100_000, 30_000), laps(10_000, 30_000));
     }
 
     #[test]
     fn a_large_tile_that_is_short_of_time_opens_with_a_quick_lap() {
-        assert_eq!(laps(100_000, 420)[..2], [(23, false), (99, false)]);
+        assert_eq!(laps(100_000, 600)[..2], [(24, false), (144, false)]);
     }
 
     #[test]
