@@ -30,6 +30,8 @@ mod question;
 mod region;
 mod renaming;
 mod shuffle;
+mod sifting;
+
 mod sweep;
 mod synthesis;
 mod tables;
@@ -39,5 +41,12 @@ mod web;
 pub use instalments::Instalments;
 pub use periods::Periods;
 pub use region::{Neighbours, Part, Region, Stretch};
+pub use sifting::sifted;
 pub use sweep::Sweeps;
 pub use trek::{Course, Permuting, Scout, Trek};
+
+/// KNOB
+pub fn knob(name: &str, usual: f32) -> f32 {
+    static ALL: std::sync::LazyLock<Vec<(String, f32)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect());
+    ALL.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
+}

@@ -209,7 +209,7 @@ impl Trek {
     }
 
     /// The share of its course that it has gone.
-    pub(crate) fn progress(&self) -> f32 {
+    pub fn progress(&self) -> f32 {
         self.steps as f32 / self.course.steps.max(1) as f32
     }
 

@@ -20,6 +20,7 @@ use regraft_tile::window::{Cutting, cut_out};
 use self::annealing::Annealing;
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
+use regraft_scout::knob;
 use crate::effort::Method;
 
 /// The share of the worker's stay that a trek may plan for.
@@ -155,6 +156,13 @@ impl Run<'_, '_> {
         if !may_permute {
             course.permuting = Permuting::Never;
         }
+        if method == Method::FarScout {
+            course.heat *= knob("HEAT", 1.0);
+            match knob("PERM", -1.0) as i32 { 0 => course.permuting = Permuting::Never, 1 => course.permuting = Permuting::Undone, _ => {} }
+        }
+        if knob("TRACE", 0.0) > 0.0 && (method == Method::FarScout || knob("TRACE", 0.0) > 1.0) {
+            eprintln!("{method:?} cost {} gates {} cx {cnots} copies {} wires {} open {} len {length:.0} heat {:.3} {:?}", cost.two_qubit, copies[0].len(), copies.len(), region.wires.len(), region.wires.iter().filter(|it| it.after.is_none() && it.before.is_none()).count(), course.heat, course.permuting);
+        }
         let sweeps = (method == Method::FarScout && may_sweep).then(|| {
             Sweeps::new(
                 &region,
@@ -192,7 +200,11 @@ impl Run<'_, '_> {
                 if stay > 0 {
                     trekking.trek.hurry(steps_left(stay, trekking.cnots));
                 }
+                let was = match &trekking.trek { Annealing::Trek(it) => it.progress(), _ => 0.0 };
                 let steps = trekking.trek.advance(&mut self.searcher.scout);
+                if let Annealing::Trek(it) = &trekking.trek && method == Method::FarScout && knob("TRACE", 0.0) > 0.0 && (it.progress() * 20.0) as u32 != (was * 20.0) as u32 {
+                    eprint!(" {}", it.cost() as i64 - trekking.cnots as i64);
+                }
                 self.meter.tries += (steps as f32 * TRIES_A_STEP) as u64;
                 Some(Task::Trekking(trekking))
             }
@@ -201,6 +213,7 @@ impl Run<'_, '_> {
         let tries = scouting.tries + self.meter.tries - before;
         if task.is_none() {
             let gain = (cost - self.tile.draft.cost).two_qubit;
+            if method == Method::FarScout && knob("TRACE", 0.0) > 0.0 { eprintln!(" => {gain} in {}k", tries / 1000); }
             (self.tile.effort).record_scouting(method, gain, tries, cost.gates);
             self.tile.until_tidying = self.tile.until_tidying.saturating_sub(tries);
         }
