@@ -19,3 +19,4 @@ pub use regraft_tile::budget::{Budget, Deadline, room_for_wins};
 pub use repetition::repeats;
 pub use search::{Harvest, Searcher, TileSearch};
 pub use stages::{StageWork, Stages};
+pub use regraft_scout::knob;

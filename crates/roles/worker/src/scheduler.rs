@@ -474,7 +474,7 @@ impl WorkerPool {
                 ),
             race_tries: race_tries(share_of_time(1.0).saturating_mul(TRIES_PER_MS)),
             stay: Duration::from_millis(share_of_time(
-                gates as f64 / quote.cost.gates.max(1) as f64,
+                gates as f64 / quote.cost.gates.max(1) as f64 * if matches!(&grant, Grant::New { terms, .. } if terms.is_fresh) { 1.0 } else { f64::from(regraft_search::knob("STAY", 1.0)) },
             )),
             circuit: circuit.clone(),
             setting,

@@ -27,7 +27,7 @@ impl Default for Habits {
     fn default() -> Self {
         Self {
             cursor: 0.0,
-            far_gates: FIRST_FAR_GATES,
+            far_gates: regraft_scout::knob("FG", FIRST_FAR_GATES as f32) as u32,
             caution: 1.0,
         }
     }

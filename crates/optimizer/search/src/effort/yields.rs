@@ -6,6 +6,7 @@
 
 use rand::seq::IteratorRandom;
 use rand::{Rng, RngExt};
+use regraft_scout::knob;
 use serde::{Deserialize, Serialize};
 
 /// What a tile's time can go to once it has been tidied.
@@ -134,15 +135,16 @@ impl Yields {
     fn add(&mut self, work: [Yield; 3]) {
         let tries: f32 = work.iter().map(|it| it.tries).sum();
         self.tries += tries;
-        let kept = (-tries / (MEMORY * self.tries).max(1.0)).exp();
+        let kept = (-tries / (knob("MEM", MEMORY) * self.tries).max(1.0)).exp();
         self.methods = std::array::from_fn(|at| self.methods[at].plus(kept, work[at]));
     }
 
     /// Each method's share of the time, which grows with the square of its rate.
     fn weights(&self) -> [f32; 3] {
-        let rates = self.methods.map(Yield::rate);
+        let mut rates = self.methods.map(Yield::rate);
+        rates[2] *= knob("FW", 1.0);
         let best = rates.into_iter().fold(0.0, f32::max);
-        rates.map(|rate| (rate / best).powi(2).max(LEAST_WEIGHT))
+        rates.map(|rate| (rate / best).powi(2).max(knob("LW", LEAST_WEIGHT)))
     }
 
     /// What walks have lately gained for each try.
@@ -152,10 +154,10 @@ impl Yields {
 
     /// A scout that has earned its turn, or else walks.
     pub fn choose(&self, gates: i64, is_coupled: bool, rng: &mut impl Rng) -> Method {
-        let is_brisk = (self.methods[..2].iter()).any(|it| it.rate() * SCOUT_TRIES_A_GAIN > 1.0);
+        let is_brisk = (self.methods[..2].iter()).any(|it| it.rate() * knob("HOLD", SCOUT_TRIES_A_GAIN) > 1.0);
         let is_due = |&method: &Method| {
             let is_held = method == Method::FarScout && self.methods[2].tries == 0.0 && is_brisk;
-            let age = LEAST_AGES[method as usize].max(LEAST_TRIES / gates as f32);
+            let age = [0.0, knob("NAGE", LEAST_AGES[1]), knob("FAGE", LEAST_AGES[2])][method as usize].max(LEAST_TRIES / gates as f32);
             let has_joined = match is_coupled {
                 true => self.age >= COUPLED_AGE,
                 false => self.age >= age && !is_held,

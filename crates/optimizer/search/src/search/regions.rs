@@ -10,6 +10,7 @@ use regraft_provers::clifford::Cast;
 use regraft_tile::shape::Tokened;
 use rustc_hash::FxHashSet;
 
+use regraft_scout::knob;
 use super::Run;
 use crate::effort::Method;
 use crate::periods::Copies;
@@ -29,7 +30,7 @@ const BORDER_GATES: f32 = 40.0;
 
 /// The steps for each CNOT of a trek that so many `copies` share, where each would have had `length`.
 pub(super) fn pooled(length: f32, copies: usize) -> f32 {
-    (length * copies as f32).clamp(LEAST_LENGTH, LENGTHS[1].max(length))
+    (length * copies as f32).clamp(knob("MINLEN", LEAST_LENGTH), LENGTHS[1].max(length))
 }
 
 impl Run<'_, '_> {
@@ -43,6 +44,7 @@ impl Run<'_, '_> {
         length: f32,
     ) -> Option<Vec<Vec<Node>>> {
         let region = match method {
+            Method::FarScout if knob("TOUR", 0.0) > 0.0 && !self.tile.draft.is_coupled() => self.leg(cast, most_gates)?,
             Method::FarScout => self.slice(cast, most_gates)?,
             _ => self.window(cast, most_gates)?,
         };
@@ -71,6 +73,40 @@ impl Run<'_, '_> {
         let is_known = |&node: &Node| cast.sort(tile, node).is_some();
         is_known(&anchor)
             .then(|| around(tile, anchor, size, rng.random_range(NEAR_DEPTHS), is_known))
+    }
+
+    /// All of the tile, or else the next leg of a tour through it, which is convex and cuts few wires.
+    fn leg(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
+        let (tile, graph) = (&self.tile.draft.tile, &self.tile.draft.tile.graph);
+        let mut all = graph.order();
+        all.retain(|&node| !graph.is_placeholder(node));
+        self.meter.tries += all.len() as u64 / 8;
+        if all.len() > most_gates {
+            let size = all.len().div_ceil(all.len().div_ceil(most_gates.max(1)));
+            let cursor = &mut self.tile.effort.habits.cursor;
+            let start = (*cursor * all.len() as f32) as usize;
+            // The first and the last leg vary in size, so that the next tour has other seams.
+            let end = match start + size {
+                end if start == 0 => end - self.searcher.rng.random_range(0..=size / 4),
+                end => end.min(all.len()),
+            };
+            let end = if all.len() - start <= most_gates { all.len() } else { end };
+            *cursor = (end as f32 / all.len() as f32).fract();
+            let ends = [start, end, all.len()];
+            let mut legs = regraft_extract::partition(&graph.circuit_of(&all), &ends, 0).into_iter();
+            all.retain(|_| legs.next() == Some(1));
+        }
+        all.retain(|&node| cast.sort(tile, node).is_some());
+        let middle = *all.get(all.len() / 2)?;
+        let (mut left, mut nodes) = (FxHashSet::from_iter(all.iter().copied()), Vec::new());
+        for anchor in [middle].into_iter().chain(all) {
+            if left.contains(&anchor) {
+                let grown = grow(tile, anchor, usize::MAX, None, &mut FxHashSet::default(), |it| left.contains(it));
+                grown.iter().for_each(|node| _ = left.remove(node));
+                nodes.extend(grown);
+            }
+        }
+        Some(nodes)
     }
 
     /// The gates around one point in time, the nearest first. Slice after slice goes through the tile.

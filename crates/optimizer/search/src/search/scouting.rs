@@ -68,7 +68,7 @@ struct Trekking {
     may_permute: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
-    wires: usize,
+    region: Region,
     cnots: usize,
 }
 
@@ -120,7 +120,15 @@ impl Run<'_, '_> {
         let longest = longest * [1.0, COUPLED_LENGTH][usize::from(may_sweep)];
         let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
-        let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
+        let length = match knob("SCHED", 0.0) {
+            k if k > 0.0 && !may_sweep => {
+                let (usual, all) = (k * age, share / part * STAY_PART);
+                let own = usual.min(WALKERS_SHARE / walking);
+                if method == Method::NearScout { own * knob("NLEN", 1.0) } else if self.tile.draft.stay > 0 && all < knob("LAST", 2.0) * own { all.max(0.3 * own) } else { own }
+            }
+            _ => length,
+        };
+        let most_gates = (most_steps / knob("MINLEN", LEAST_LENGTH) * gates_a_cnot) as usize;
         let mut copies = self.regions(
             method,
             cast,
@@ -156,8 +164,11 @@ impl Run<'_, '_> {
         if !may_permute {
             course.permuting = Permuting::Never;
         }
+        if region.neighbours.is_none() { course.heat *= knob(if method == Method::FarScout { "HEAT" } else { "NHEAT" }, 1.0);
+            let rotations = (region.parts.len() - cnots).max(1) as f32;
+            course.heat *= (cnots as f32 / rotations).clamp(0.7, 2.2).powf(knob("HR", 0.0));
+            if knob("HS", 0.0) > 0.0 { course.heat *= rng.random_range(-knob("HS", 0.0)..knob("HS", 0.0)).exp2(); } }
         if method == Method::FarScout {
-            course.heat *= knob("HEAT", 1.0);
             match knob("PERM", -1.0) as i32 { 0 => course.permuting = Permuting::Never, 1 => course.permuting = Permuting::Undone, _ => {} }
         }
         if knob("TRACE", 0.0) > 0.0 && (method == Method::FarScout || knob("TRACE", 0.0) > 1.0) {
@@ -178,7 +189,7 @@ impl Run<'_, '_> {
             },
             may_permute,
             copies,
-            wires: region.wires.len(),
+            region,
             cnots,
         };
         let task = Task::Trekking(Box::new(trekking));
@@ -198,7 +209,8 @@ impl Run<'_, '_> {
             Task::Trekking(mut trekking) => {
                 let stay = self.tile.draft.stay;
                 if stay > 0 {
-                    trekking.trek.hurry(steps_left(stay, trekking.cnots));
+                    let cnots = match trekking.region.neighbours { None => (trekking.cnots as f32 * knob("PROOF", 1.0)) as usize, _ => trekking.cnots };
+                    trekking.trek.hurry(steps_left(stay, cnots));
                 }
                 let was = match &trekking.trek { Annealing::Trek(it) => it.progress(), _ => 0.0 };
                 let steps = trekking.trek.advance(&mut self.searcher.scout);
@@ -235,10 +247,15 @@ impl Run<'_, '_> {
             mut trek,
             may_permute,
             mut copies,
-            wires,
+            region,
             cnots,
         } = trekking;
-        let (parts, is_far) = (trek.finish(), method == Method::FarScout);
+        let (mut parts, is_far) = (trek.finish(), method == Method::FarScout);
+        let wires = region.wires.len();
+        if knob("SIFT", 0.0) > 0.0 && region.neighbours.is_none() {
+            self.meter.tries += parts.len() as u64;
+            parts = regraft_scout::sifted(&region, parts);
+        }
         let left = parts
             .iter()
             .filter(|part| matches!(part, Part::Entangler(..)));
@@ -292,8 +309,20 @@ fn region(draft: &Draft, cast: Cast, nodes: &[Node], cutting: &Cutting) -> Optio
     let label = |node: &Node| tile.graph.label(*node);
     // A path between two of its gates stays within their labels.
     let span = label(nodes.first()?)..=label(nodes.last()?);
-    let bound = |port: Port, forwards| {
+    let inside = rustc_hash::FxHashSet::from_iter(nodes.iter().copied());
+    let beyond = [false, true].map(|forwards| {
+        (knob("CONVEX", 0.0) > 0.0).then_some(())?;
+        let (mut seen, mut waiting) = (rustc_hash::FxHashSet::default(), nodes.to_vec());
+        while let Some(node) = waiting.pop() {
+            let nexts = tile.ports(node).filter_map(|port| Some(tile.beside(port, forwards)?.node()));
+            waiting.extend(nexts.filter(|it| span.contains(&label(it)) && !inside.contains(it) && seen.insert(*it)));
+            (seen.len() < 16 * nodes.len()).then_some(())?;
+        }
+        Some(seen)
+    });
+    let bound = |port: Port, forwards: bool| {
         let outside = tile.beside(port, forwards)?.node();
+        beyond[usize::from(!forwards)].as_ref().is_none_or(|it| it.contains(&outside)).then_some(())?;
         Some(label(&outside)).filter(|label| span.start() < label && label < span.end())
     };
     let stretch = |&(first, last): &(Port, Port)| Stretch {

@@ -78,9 +78,9 @@ impl Payoff {
     pub fn rate(&self, leased_s: f64) -> Rate {
         let later = self
             .history
-            .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
+            .partition_point(|&(at, _)| at <= self.spent_s * f64::from(regraft_search::knob("HALF", 0.5)));
         let (since_s, cost_then) = self.history[later - 1];
-        let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s);
+        let assumed = f64::from(regraft_search::knob("AS", ASSUMED_SHARE as f32)) + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s).powf(regraft_search::knob("YP", 1.0).into());
         // A circuit with no gates needs its turn too, or its job would wait for it to the end.
         let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost.max(OTHER_GATE_WORTH);
         Rate {

@@ -174,7 +174,7 @@ impl Sizing {
         let share = if workers <= 1 && gates <= MAX_TILE_GATES {
             gates
         } else {
-            (gates as f64 / (crowd * SLACK + SPARE_TILES)) as usize
+            (gates as f64 / (crowd * f64::from(regraft_search::knob("SLACK", SLACK as f32)) + f64::from(regraft_search::knob("SPARE", SPARE_TILES as f32)))) as usize
         };
         let least_gates = match YOUNG_DISJOINT_GATES {
             (ms, least) if spent_s * 1e3 < ms * gates as f64 => least,
