@@ -164,7 +164,7 @@ impl WorkerPool {
             (own.as_ref()).is_none_or(|own| !own.is_live() && !Arc::ptr_eq(&own.job, &asked.job))
         };
         let mut published = held.as_mut().and_then(|held| held.published.take());
-        let (worker, mut refusals, mut may_quote) = (asker.worker, 0, true);
+        let (worker, mut refusals, mut may_quote) = (asker.worker, 0, regraft_search::knob("Q", 1.0) > 0.0);
         loop {
             let mut circuits = self.circuits();
             if let Some(purpose) = &asker.only {
@@ -199,8 +199,8 @@ impl WorkerPool {
             let choice = may_ask.then(|| home.clone().map(|it| (it, true)).or_else(pick));
             if let Some((circuit, would_wait)) = choice.flatten() {
                 // The oldest quote is as a rule the highest, so workers would go round the circuits that pay least.
-                let mut compared = current.into_iter().flat_map(|own| [own, &circuit]);
-                if let Some(old) = compared.find(|it| may_quote && it.has_old_quote(began)) {
+                let compared = current.filter(|_| may_quote).map(|own| [own, &circuit]);
+                if let Some(old) = compared.and_then(|both| both.into_iter().find(|it| it.has_old_quote(began))) {
                     let left = QUOTING_PATIENCE.saturating_sub(began.elapsed());
                     may_quote = timeout(left, old.ask_quote()).await == Ok(true);
                     continue;
@@ -483,7 +483,7 @@ impl WorkerPool {
                 ),
             race_tries: race_tries(share_of_time(1.0).saturating_mul(TRIES_PER_MS)),
             stay: Duration::from_millis(share_of_time(
-                gates as f64 / quote.cost.gates.max(1) as f64,
+                gates as f64 / quote.cost.gates.max(1) as f64 * if matches!(&grant, Grant::New { terms, .. } if terms.is_fresh) { 1.0 } else { regraft_search::knob("STAY", 1.0) },
             )),
             circuit: circuit.clone(),
             setting,
