@@ -12,6 +12,7 @@
 //! | Finding them under a coupling | `paths`, `answers` |
 //! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
 //! | Annealing | `trek`, `interlude` |
+//! | Keeping the parts of a result that have not lost | `sifting` |
 //! | Annealing under a coupling, by moves of any reach | `sweep` |
 //! | Regions that repeat | `program`, `passage`, `periods`, `synthesis`, `instalments` |
 
@@ -30,6 +31,7 @@ mod question;
 mod region;
 mod renaming;
 mod shuffle;
+mod sifting;
 mod sweep;
 mod synthesis;
 mod tables;
@@ -39,5 +41,6 @@ mod web;
 pub use instalments::Instalments;
 pub use periods::Periods;
 pub use region::{Neighbours, Part, Region, Stretch};
+pub use sifting::sifted;
 pub use sweep::Sweeps;
 pub use trek::{Course, Permuting, Scout, Trek};
