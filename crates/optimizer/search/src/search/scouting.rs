@@ -72,6 +72,7 @@ impl Run<'_, '_> {
         let method = match self.searcher.memory.pass_rules.network.is_some()
             && !tile.draft.is_engaged
             && tile.may_scout
+            && !tile.is_overdue
         {
             true => tile.effort.yields.choose(
                 cost.gates,
