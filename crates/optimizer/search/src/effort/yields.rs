@@ -28,13 +28,12 @@ const BRISK_TRIES_A_GAIN: f32 = 500.0;
 const LEAST_AGE: f32 = 12.0;
 /// Under a coupling the scouts join in after this, since they gain several times what they do without.
 const COUPLED_AGE: f32 = 3.0;
-/// The tries that walks have to themselves, however small the tile, and the same under a coupling.
+/// The tries that walks have to themselves, however small the tile.
 const LEAST_TRIES: f32 = 500_000.0;
-const LEAST_COUPLED_TRIES: f32 = 20_000.0;
 /// What has been spent fades while all that has been spent grows by this share.
-const MEMORY: f32 = 0.25;
+const MEMORY: f32 = 0.5;
 /// Each method gets at least this part of what the best one does.
-const LEAST_WEIGHT: f32 = 0.05;
+const LEAST_WEIGHT: f32 = 0.15;
 
 /// Before its first trek, each of so many gates is expected to take so many times its age.
 const FIRST_TREK_GATES: [f32; 3] = [0.0, 500.0, 9_000.0];
@@ -159,7 +158,7 @@ impl Yields {
             let is_held = method == Method::FarScout && self.methods[2].tries == 0.0 && is_brisk;
             let age = LEAST_AGE.max(LEAST_TRIES / gates as f32);
             let has_joined = match is_coupled {
-                true => self.age >= COUPLED_AGE.max(LEAST_COUPLED_TRIES / gates as f32),
+                true => self.age >= COUPLED_AGE,
                 false => self.age >= age && !is_held,
             };
             has_joined && self.credits[method as usize] > 0.0

@@ -24,7 +24,7 @@ const FAR_DEPTHS: Range<usize> = 100..600;
 /// A trek gains about as the logarithm of its steps for each CNOT does, between these two.
 const LENGTHS: [f32; 2] = [30.0, 15_000.0];
 /// The fewest that it gets, with which the proof takes about as long.
-pub(super) const LEAST_LENGTH: f32 = 30.0;
+pub(super) const LEAST_LENGTH: f32 = 100.0;
 /// A region with this many gates for each wire gains half as much as it would without borders.
 const BORDER_GATES: f32 = 40.0;
 

@@ -106,8 +106,8 @@ impl Run<'_, '_> {
             stay: self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32,
             walking_rate: self.tile.effort.yields.walking_rate() * TRIES_A_STEP,
         };
-        let length = match may_sweep {
-            true => times.of_sweeps(cost.gates, self.tile.is_whole),
+        let length = match self.tile.draft.is_coupled() {
+            true => times.on_device(cost.gates, self.tile.is_whole, may_sweep),
             false => times.of_trek(method),
         };
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;

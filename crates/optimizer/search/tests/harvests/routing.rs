@@ -329,7 +329,6 @@ fn a_brief_turn_has_its_first_pass_and_is_routed_only_once_renewed() {
     let mut search = judge.open(&mut searcher);
     search.allow_stay(1_000_000);
     search.forgo_laps();
-    search.forgo_treks();
     let first = search.run(&mut searcher, tries(50_000));
     assert!(search.has_had_first_pass() && !first.stages.0.contains_key("routing"));
     judge.take(&first);

@@ -28,17 +28,24 @@ pub(super) fn region(
         .map(|&node| tile.graph.label(node));
     let parts = Outline::of(cast, circuit).ok()?.parts;
     Some(Region {
-        wires: stretches(tile, nodes, cutting)?,
+        wires: stretches(tile, nodes, cutting, !draft.is_coupled())?,
         parts: times.zip(parts.into_iter().map(for_scout)).collect(),
         neighbours: neighbours(draft, circuit, nodes),
     })
 }
 
-/// Only a wire on a path that leaves the region and comes back is held. The others may be permuted.
-fn stretches(tile: &Tokened, nodes: &[Node], cutting: &Cutting) -> Option<Vec<Stretch>> {
+/// A wire that is held cannot be permuted. So if the trek `may_permute`, paths outside are followed, and hold
+/// only the wires by which they leave and come back.
+fn stretches(
+    tile: &Tokened,
+    nodes: &[Node],
+    cutting: &Cutting,
+    may_permute: bool,
+) -> Option<Vec<Stretch>> {
     // A path between two of its gates stays within their labels.
     let span = tile.graph.label(*nodes.first()?)..=tile.graph.label(*nodes.last()?);
-    let reached = [false, true].map(|forwards| reach(tile, nodes, &span, forwards));
+    let reached =
+        [false, true].map(|forwards| may_permute.then(|| reach(tile, nodes, &span, forwards))?);
     let bound = |port: Port, forwards: bool| {
         let outside = tile.beside(port, forwards)?.node();
         let may_return =
@@ -83,7 +90,7 @@ mod tests {
             let gate = |[a, b]: [u32; 2]| Gate::two(Op::plain(Kind(0)), a, b);
             let tile = Tokened::new(&gates.map(gate).into_iter().collect());
             let nodes = [0, 2, 3].map(Node);
-            let wires = stretches(&tile, &nodes, &cut_out(&tile, &nodes)).unwrap();
+            let wires = stretches(&tile, &nodes, &cut_out(&tile, &nodes), true).unwrap();
             let is_held = |it: &&Stretch| it.after.or(it.before).is_some();
             assert_eq!(wires.iter().filter(is_held).count(), held);
         }
