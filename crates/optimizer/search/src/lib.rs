@@ -19,3 +19,9 @@ pub use regraft_tile::budget::{Budget, Deadline, room_for_wins};
 pub use repetition::repeats;
 pub use search::{Harvest, Searcher, TileSearch};
 pub use stages::{StageWork, Stages};
+
+/// KNOB
+pub fn knob(name: &str, usual: f64) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect());
+    ALL.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
+}

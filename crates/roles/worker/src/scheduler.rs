@@ -164,7 +164,7 @@ impl WorkerPool {
             (own.as_ref()).is_none_or(|own| !own.is_live() && !Arc::ptr_eq(&own.job, &asked.job))
         };
         let mut published = held.as_mut().and_then(|held| held.published.take());
-        let (worker, mut refusals, mut may_quote) = (asker.worker, 0, true);
+        let (worker, mut refusals, mut may_quote) = (asker.worker, 0, regraft_search::knob("Q", 1.0) > 0.0);
         loop {
             let mut circuits = self.circuits();
             if let Some(purpose) = &asker.only {

@@ -141,7 +141,7 @@ impl Run<'_, '_> {
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
         course.heat *= length / wanted * rng.random_range(0.6..1.3);
         if region.neighbours.is_none() {
-            course.heat *= rng.random_range(FREE_HEATS).exp2();
+            course.heat *= (rng.random_range(FREE_HEATS).exp2() * crate::knob("H", 1.0) as f32).min(1.0);
         }
         course.is_plain =
             (method == Method::FarScout || rng.random_bool(PLAIN)) && region.neighbours.is_none();

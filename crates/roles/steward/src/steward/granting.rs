@@ -36,7 +36,7 @@ impl Steward {
         let least = if is_gathering {
             expected
         } else {
-            expected.min(LEAST_CROWD)
+            expected.min(regraft_search::knob("L", LEAST_CROWD as f64) as usize)
         };
         let demand = self.leases.demand(ask.worker, least, is_flooded, now_ms);
         self.leases.note_share(ask, &mut extraction.extractor);

@@ -82,10 +82,10 @@ impl Payoff {
     /// The same, if `pending_s` of the time spent have gone to work that has yet to show its gain. That may
     /// be all of the later half, which is therefore taken from the rest.
     pub fn rate_awaiting(&self, leased_s: f64, pending_s: f64) -> Rate {
-        let half_s = (self.spent_s - pending_s).max(0.0) / 2.0;
+        let half_s = (self.spent_s - pending_s * regraft_search::knob("P", 1.0)).max(0.0) / 2.0;
         let later = self.history.partition_point(|&(at, _)| at <= half_s);
         let (since_s, cost_then) = self.history[later - 1];
-        let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s);
+        let assumed = regraft_search::knob("AS", ASSUMED_SHARE) + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s).powf(regraft_search::knob("YP", 1.0));
         // A circuit with no gates needs its turn too, or its job would wait for it to the end.
         let gain = (cost_then - self.cost).max(0.0) + assumed * self.cost.max(OTHER_GATE_WORTH);
         Rate {

@@ -36,7 +36,7 @@ impl Times {
     /// See `journal/wide-circuits.md`.
     pub fn of_trek(self, method: Method) -> f32 {
         let (own, all) = (
-            self.age.min(WALKERS_SHARE / self.walking_rate),
+            (self.age * if method == Method::FarScout { crate::knob("K", 1.0) as f32 } else { 1.0 }).min(WALKERS_SHARE / self.walking_rate),
             STAY_PART * self.stay,
         );
         match method == Method::FarScout && all > 0.0 && all < LAST_PASS * own {
