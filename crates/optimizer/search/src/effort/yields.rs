@@ -135,7 +135,7 @@ impl Yields {
     fn add(&mut self, work: [Yield; 3]) {
         let tries: f32 = work.iter().map(|it| it.tries).sum();
         self.tries += tries;
-        let kept = (-tries / (MEMORY * self.tries).max(1.0)).exp();
+        let kept = (-tries / (crate::knob("MEM", 0.5) as f32 * self.tries).max(1.0)).exp();
         self.methods = std::array::from_fn(|at| self.methods[at].plus(kept, work[at]));
     }
 
@@ -143,7 +143,7 @@ impl Yields {
     fn weights(&self) -> [f32; 3] {
         let rates = self.methods.map(Yield::rate);
         let best = rates.into_iter().fold(0.0, f32::max);
-        rates.map(|rate| (rate / best).powi(2).max(LEAST_WEIGHT))
+        rates.map(|rate| (rate / best).powi(2).max(crate::knob("LW", 0.15) as f32))
     }
 
     /// What walks have lately gained for each try.

@@ -30,7 +30,7 @@ const BORDER_GATES: f32 = 40.0;
 
 /// The steps for each CNOT of a trek that so many `copies` share, where each would have had `length`.
 pub(super) fn pooled(length: f32, copies: usize) -> f32 {
-    (length * copies as f32).clamp(crate::knob("ML", 30.0) as f32, LENGTHS[1].max(length))
+    (length * copies as f32).clamp(LEAST_LENGTH, LENGTHS[1].max(length))
 }
 
 impl Run<'_, '_> {
