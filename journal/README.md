@@ -95,6 +95,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One ring for a long circuit, and the planners that lost](one-ring.md)
 - [A grid for dense Clifford circuits](grid.md)
 - [Sweeps between the rounds of a trek](interludes.md)
+- [Why more time gave wide circuits a worse count](wide-circuits.md)
 
 ## Routed circuits
 

@@ -144,13 +144,15 @@ fn a_stretch_that_ends_stays_before_one_that_begins() {
         }
         let mut region = region(5, &old);
         (region.wires[3].before, region.wires[4].after) = (Some(79), Some(79));
-        let new = trek(&region, course(seed), &mut scout);
-        assert_eq!(meaning(&old, 5), meaning(&new, 5));
-        let on = |wire| move |part: &Part| matches!(part, Part::Entangler(wires, _) if wires.contains(&wire));
-        assert!(
-            new.iter().rposition(on(3)) < new.iter().position(on(4)),
-            "seed {seed}"
-        );
+        let whole = trek(&region, course(seed), &mut scout);
+        for new in melted(&region, seed, &mut scout).into_iter().chain([whole]) {
+            assert_eq!(meaning(&old, 5), meaning(&new, 5));
+            let on = |wire| move |part: &Part| matches!(part, Part::Entangler(wires, _) if wires.contains(&wire));
+            assert!(
+                new.iter().rposition(on(3)) < new.iter().position(on(4)),
+                "seed {seed}"
+            );
+        }
     }
 }
 
@@ -394,4 +396,32 @@ fn calls_on_different_graphs_have_no_periods() {
 fn a_region_that_does_not_repeat_has_no_periods() {
     let old = random(12, 12, 600, &mut SmallRng::seed_from_u64(2));
     assert!(search_periods(12, &old, 1_000).is_none());
+}
+
+/// Its result if it is stopped while it is hot, sifted and not.
+fn melted(region: &Region, seed: u64, scout: &mut Scout) -> [Vec<Part>; 2] {
+    let mut trek = Trek::new(
+        region,
+        Course {
+            heat: 0.2,
+            ..course(seed)
+        },
+    );
+    (0..=seed % 4).for_each(|_| _ = trek.advance(scout));
+    let result = trek.finish();
+    [regraft_scout::sifted(region, result.clone()), result]
+}
+
+#[test]
+fn a_sifted_result_keeps_the_meaning_and_is_no_worse_than_either_circuit() {
+    let (mut scout, mut better) = (Scout::new(1), 0);
+    for seed in 0..200 {
+        let old = random(30, 2, 400, &mut SmallRng::seed_from_u64(seed));
+        let [kept, result] = melted(&region(30, &old), seed, &mut scout);
+        assert_eq!(meaning(&old, 30), meaning(&kept, 30), "seed {seed}");
+        let best = cost(&old).min(cost(&result));
+        assert!(cost(&kept) <= best, "seed {seed}");
+        better += usize::from(cost(&kept) < best);
+    }
+    assert!(better > 20, "{better}");
 }
