@@ -34,9 +34,6 @@ const MEAN_CUT_WEIGHT: f64 = 0.1;
 const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 /// A quote older than this says nothing about where to go.
 const QUOTE_LIFE: Duration = Duration::from_secs(12);
-/// Gain falls fast while a circuit is young, so a worker acts on no quote that is older than this part of the
-/// circuit's age, or than this time.
-const FRESH_QUOTE: (u32, Duration) = (10, Duration::from_millis(100));
 /// The time that a worker is taken to spend on a circuit that it has just asked for.
 const ARRIVAL_S: f64 = 0.3;
 /// For how long a process's other workers leave a first pass that came late to the one that has it.
@@ -238,16 +235,6 @@ impl CircuitHandle {
         let is_leased = quote.is_some_and(|it| it.rate.seconds > 0.0);
         (self.is_touched).store(is_leased || self.is_searched(), Relaxed);
         state.quote = Some((quote, Instant::now()));
-    }
-
-    /// Whether its steward had better be asked again, for a choice that is made at `now`.
-    pub fn has_old_quote(&self, now: Instant) -> bool {
-        let life = (now.saturating_duration_since(self.opened) / FRESH_QUOTE.0)
-            .clamp(FRESH_QUOTE.1, QUOTE_LIFE);
-        self.state
-            .lock()
-            .quote
-            .is_some_and(|(_, at)| at + life < now)
     }
 
     /// Whether it is known to have been searched, or to have a lease. That may yet come to nothing.

@@ -37,8 +37,6 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(20);
 const STEWARD_PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
 /// How long it waits for a circuit's setting, which is fetched on meanwhile.
 const SETTING_PATIENCE: Duration = Duration::from_secs(1);
-/// How long a worker that has a tile renews quotes, before it goes by those that it has.
-const QUOTING_PATIENCE: Duration = Duration::from_millis(300);
 const FEED_PATIENCE: Duration = Duration::from_secs(10);
 const IDLE: Duration = Duration::from_millis(50);
 /// From so many workers on, a circuit of a cluster has a crowd.
@@ -164,7 +162,7 @@ impl WorkerPool {
             (own.as_ref()).is_none_or(|own| !own.is_live() && !Arc::ptr_eq(&own.job, &asked.job))
         };
         let mut published = held.as_mut().and_then(|held| held.published.take());
-        let (worker, mut refusals, mut may_quote) = (asker.worker, 0, true);
+        let (worker, mut refusals) = (asker.worker, 0);
         loop {
             let mut circuits = self.circuits();
             if let Some(purpose) = &asker.only {
@@ -198,15 +196,6 @@ impl WorkerPool {
             let may_ask = !gives_way && !asks.may_be_on_the_way(is_downloading);
             let choice = may_ask.then(|| home.clone().map(|it| (it, true)).or_else(pick));
             if let Some((circuit, would_wait)) = choice.flatten() {
-                // The oldest quote is as a rule the highest, so workers would go round the circuits that pay least.
-                let compared = current.filter(|_| may_quote).map(|own| [own, &circuit]);
-                if let Some(old) =
-                    compared.and_then(|both| both.into_iter().find(|it| it.has_old_quote(began)))
-                {
-                    let left = QUOTING_PATIENCE.saturating_sub(began.elapsed());
-                    may_quote = timeout(left, old.ask_quote()).await == Ok(true);
-                    continue;
-                }
                 let is_staying = current.is_some_and(|it| Arc::ptr_eq(it, &circuit));
                 if let Some(published) = published.take_if(|_| is_staying) {
                     let _late = timeout(SAVING_PATIENCE, published).await;

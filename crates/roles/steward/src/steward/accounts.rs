@@ -19,10 +19,7 @@ impl Steward {
         let unpaid_ms = self.leases.owed_ms() + backlog_ms * workers as u64;
         Some(Quote {
             steward: self.name,
-            rate: self
-                .payoff
-                .as_ref()?
-                .rate_awaiting(unpaid_ms as f64 / 1e3, self.leases.pending_s()),
+            rate: self.payoff.as_ref()?.rate(unpaid_ms as f64 / 1e3),
             cost: self.cost,
             workers: workers as u32,
             crowd: self.leases.crowd as u32,

@@ -11,8 +11,6 @@ use super::sizing::{MIN_TILE_GATES, Sizing, Wants, feed_bytes};
 
 /// For how many turns room is kept for the workers that are expected.
 const GATHERING_TURNS: u64 = 2;
-/// Later it is kept for so many of them. One who had the whole circuit would keep all others out during a long trek.
-const LEAST_CROWD: usize = 2;
 
 impl Steward {
     /// What to tell a worker now, unless there is no extractor or the group has halted.
@@ -33,11 +31,7 @@ impl Steward {
             *self.first_asked_ms.get_or_insert(now_ms) + GATHERING_TURNS * turn_ms(expected);
         let is_gathering = payoff.spent_s() == 0.0 || now_ms < gathered_ms;
         let is_flooded = self.flow.backlog_ms() > 0;
-        let least = if is_gathering {
-            expected
-        } else {
-            expected.min(LEAST_CROWD)
-        };
+        let least = if is_gathering { expected } else { 0 };
         let demand = self.leases.demand(ask.worker, least, is_flooded, now_ms);
         self.leases.note_share(ask, &mut extraction.extractor);
         let wants = match ask.experience {

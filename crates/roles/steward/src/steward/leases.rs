@@ -59,8 +59,6 @@ pub(super) struct Lease {
     pub terms: LeaseTerms,
     /// The time that has been granted and not yet reported.
     owed_ms: u64,
-    /// The time that has been reported since its last diff, and since it was last extended.
-    pending_s: f64,
     lapses_ms: u64,
     /// Until when its worker's latest batch may have waited for admission.
     shipped_ms: u64,
@@ -187,12 +185,6 @@ impl Leases {
         let is_on_offer = |lease: &Lease| lease.is_starved && self.may_revoke_starved();
         let leases = self.open.values().filter(|lease| !is_on_offer(lease));
         leases.map(|lease| lease.owed_ms).sum()
-    }
-
-    /// The search that has been reported, and whose gain may be yet to come.
-    pub fn pending_s(&self) -> f64 {
-        let held = self.open.values().filter(|it| it.stage == Stage::Held);
-        held.map(|lease| lease.pending_s).sum()
     }
 
     pub fn is_claimed(&self, name: LeaseName) -> bool {
@@ -346,7 +338,7 @@ impl Leases {
 
     pub fn extend(&mut self, ask: &LeaseAsk, search_ms: u64, now_ms: u64) {
         if let Some(lease) = ask.held.and_then(|(name, _)| self.open.get_mut(&name)) {
-            (lease.owed_ms, lease.pending_s) = (search_ms, 0.0);
+            lease.owed_ms = search_ms;
             lease.hear(self.crowd, now_ms);
         }
     }
@@ -426,7 +418,6 @@ impl Leases {
             gates,
             terms,
             owed_ms: terms.search_ms,
-            pending_s: 0.0,
             lapses_ms: 0,
             shipped_ms: now_ms,
             stage: Stage::Held,
@@ -494,9 +485,7 @@ impl Leases {
         (lease.has_reported, lease.stalls_ms) = (true, None);
         lease.is_starved &= progress.last_diff.is_none() && !progress.released;
         lease.owed_ms = (lease.owed_ms).saturating_sub((progress.work.search_s * 1e3) as u64);
-        lease.pending_s += progress.work.search_s;
         if let Some(last) = progress.last_diff {
-            lease.pending_s = 0.0;
             (lease.awaited, lease.shipped_ms) = (Some((last, now_ms + HANDOVER_MS)), now_ms);
         }
         if progress.released {

@@ -76,14 +76,9 @@ impl Payoff {
 
     /// The rate over the later half of the time spent, with `leased_s` still under way.
     pub fn rate(&self, leased_s: f64) -> Rate {
-        self.rate_awaiting(leased_s, 0.0)
-    }
-
-    /// The same, if `pending_s` of the time spent have gone to work that has yet to show its gain. That may
-    /// be all of the later half, which is therefore taken from the rest.
-    pub fn rate_awaiting(&self, leased_s: f64, pending_s: f64) -> Rate {
-        let half_s = (self.spent_s - pending_s).max(0.0) / 2.0;
-        let later = self.history.partition_point(|&(at, _)| at <= half_s);
+        let later = self
+            .history
+            .partition_point(|&(at, _)| at <= self.spent_s / 2.0);
         let (since_s, cost_then) = self.history[later - 1];
         let assumed = ASSUMED_SHARE + YOUNG_SHARE / (1.0 + self.age_s() / self.youth_s);
         // A circuit with no gates needs its turn too, or its job would wait for it to the end.
@@ -123,18 +118,6 @@ mod tests {
         young.spend(0.01);
         young.reach(cost(500));
         assert!(untouched_rate(Cost::ZERO).per_second() > young.rate(0.1).per_second());
-    }
-
-    #[test]
-    fn a_long_trek_that_is_under_way_does_not_hide_what_the_last_has_gained() {
-        let (mut paying, mut flat) = (Payoff::new(cost(1_000)), Payoff::new(cost(1_000)));
-        for second in 1..=20 {
-            paying.reach(cost(if second < 8 { 1_000 } else { 970 }));
-            paying.spend(1.0);
-            flat.spend(1.0);
-        }
-        let rate = paying.rate_awaiting(0.0, 12.0).per_second();
-        assert!(rate > 5.0 * flat.rate(0.0).per_second(), "{rate}");
     }
 
     #[test]

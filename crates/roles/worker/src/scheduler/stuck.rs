@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use regraft_job::protocol::{LeaseTerms, Rate};
+use regraft_job::protocol::LeaseTerms;
 use regraft_node::{BoxFuture, Bytes, GroupHandle, Host, Reading, Service};
 use regraft_rules::Library;
 use regraft_search::Memory;
@@ -234,56 +234,4 @@ async fn a_worker_whose_job_has_ended_takes_a_standby_of_another() {
     let leased = timeout(Duration::from_secs(5), leased).await;
     let grant = leased.expect("the worker idles").unwrap().grant;
     assert!(matches!(grant, Grant::Standby { .. }));
-}
-
-fn quote(gain: f64) -> Quote {
-    Quote {
-        rate: Rate { gain, seconds: 1.0 },
-        ..Quote::default()
-    }
-}
-
-/// Only the small circuit still pays.
-struct Spent;
-
-impl Service for Spent {
-    fn group_ready(&self, _: GroupHandle) {}
-
-    fn group_deleted(&self, _: GroupId) {}
-
-    fn call(self: Arc<Self>, group: GroupId, ask: Bytes) -> BoxFuture<'static, Bytes> {
-        let quote = quote(if group == SMALL { 50.0 } else { 1.0 });
-        Box::pin(std::future::ready(match Ask::from_bytes(&ask).unwrap() {
-            Ask::Quote => Answer::Quote(Some(quote)).to_bytes().into(),
-            _ => offer(Grant::Extend { search_ms: 1 }),
-        }))
-    }
-
-    fn readings(&self) -> Vec<Reading> {
-        Vec::new()
-    }
-}
-
-#[tokio::test]
-async fn a_worker_does_not_leave_for_what_another_circuit_paid_seconds_ago() {
-    let host = Host::in_process();
-    host.set_service(Arc::new(Spent));
-    let pool = pool(&host).await;
-    tokio::time::pause();
-    pool.circuits()
-        .iter()
-        .for_each(|it| it.hear(Some(quote(5_000.0))));
-    sleep(Duration::from_secs(5)).await;
-    let own = pool.circuits()[0].clone();
-    own.hear(Some(quote(50.0)));
-    let (worker, lease) = ((0, Arc::default()), Default::default());
-    let held = Held {
-        holding: Holding::start(&pool.runtime, worker, own, lease, Vec::new()),
-        cost: Cost::ZERO,
-        published: None,
-    };
-    let leased = pool
-        .next_lease(asker(|_| false), Standpoint::Holding(held))
-        .await;
-    assert_eq!(leased.unwrap().circuit.group, SMALL);
 }
