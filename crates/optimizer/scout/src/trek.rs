@@ -125,6 +125,14 @@ impl Course {
     }
 }
 
+impl Region {
+    /// Whether most of a trek over it is an opening, which melts what earlier treks have found.
+    pub fn melts(&self) -> bool {
+        self.neighbours.is_none()
+            && Opening::new(&mut self.web()).is_some_and(|it| it.share > FINISHING_FROM)
+    }
+}
+
 /// Whether a trek permutes wires. Under a coupling none does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Permuting {

@@ -107,7 +107,7 @@ impl Run<'_, '_> {
             walking_rate: self.tile.effort.yields.walking_rate() * TRIES_A_STEP,
         };
         let length = match self.tile.draft.is_coupled() {
-            true => times.on_device(cost.gates, self.tile.is_whole, may_sweep),
+            true => times.of_melting(cost.gates, self.tile.is_whole, may_sweep),
             false => times.of_trek(method),
         };
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
@@ -129,6 +129,10 @@ impl Run<'_, '_> {
         let region = borders::region(draft, cast, &copies[0], &cutting)?;
         let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
         (cnots >= 2).then_some(())?;
+        let length = match method == Method::FarScout && region.melts() {
+            true => times.of_melting(cost.gates, self.tile.is_whole, false),
+            false => length,
+        };
         let wanted = pooled(length, copies.len());
         let length = wanted.min(most_steps / cnots as f32);
         let open = region

@@ -11,14 +11,14 @@ const LAST_PASS: f32 = 2.0;
 /// but at least this part of its own.
 const LEAST_LAST_PASS: f32 = 0.3;
 
-/// Under a coupling, the part of the stay for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
+/// Where passes melt, the part of the stay for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
 const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
 /// The least and the most steps there, for each that its gates have had so far,
-const SWEEPS_AN_AGE: [f32; 2] = [0.5, 24.0];
+const LENGTHS_AN_AGE: [f32; 2] = [0.5, 24.0];
 /// and a factor on the most for sweeps. A short pass takes nearly as long to prove as the one that erases it.
 const SWEEPS_LENGTH: f32 = 8.0;
 /// Until the tile is old enough for that long one, each pass is this many times shorter than the next.
-const SWEEPS_RATIO: f32 = 12.0;
+const LENGTH_RATIO: f32 = 12.0;
 
 /// What a tile has had and may yet have, in steps for each CNOT.
 #[derive(Clone, Copy)]
@@ -45,17 +45,17 @@ impl Times {
         }
     }
 
-    /// Under a coupling a pass melts what the last has found, so one long one takes most of the stay.
-    pub fn on_device(self, gates: i64, is_whole: bool, may_sweep: bool) -> f32 {
+    /// Under a coupling, and over QAOA, a pass melts what the last has found, so one long one takes most of the stay.
+    pub fn of_melting(self, gates: i64, is_whole: bool, may_sweep: bool) -> f32 {
         let share = self.stay
             * match SMALL_STAY_PART {
                 (least, part) if gates < least && !is_whole => part,
                 _ => STAY_PART,
             };
-        let longest = (SWEEPS_AN_AGE[1] * self.age).min(WALKERS_SHARE / self.walking_rate);
+        let longest = (LENGTHS_AN_AGE[1] * self.age).min(WALKERS_SHARE / self.walking_rate);
         let longest = longest * [1.0, SWEEPS_LENGTH][usize::from(may_sweep)];
-        let passes = (share / longest).log(SWEEPS_RATIO).ceil();
-        (share / SWEEPS_RATIO.powf(passes.max(0.0))).max(SWEEPS_AN_AGE[0] * self.age)
+        let passes = (share / longest).log(LENGTH_RATIO).ceil();
+        (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * self.age)
     }
 }
 
