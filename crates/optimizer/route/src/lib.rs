@@ -143,3 +143,8 @@ fn successors(circuit: &Circuit) -> Vec<[u32; 2]> {
     }
     next
 }
+
+/// Temporary.
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}

@@ -114,7 +114,8 @@ impl Refinement {
 
     /// Tells it how much [work](Beam::work) it will get, without which it cannot anneal.
     pub fn plan_for(&mut self, work: u64) {
-        let [trial, long] = ANNEALING_PERCENTS.map(|percent| work * percent / 100);
+        let _ = ANNEALING_PERCENTS;
+        let [trial, long] = [crate::knob("ATRIAL", 8.), crate::knob("ALONG", 72.)].map(|percent| work * percent as u64 / 100);
         self.annealing = self
             .annealing(trial, long)
             .or_else(|| self.annealing(long, 0));
@@ -131,6 +132,7 @@ impl Refinement {
         };
         let moves = placed(&self.task, &Route { moves, cnots: 0 });
         let cost = cost(&self.task, moves.iter().chain(&self.closing));
+        if crate::knob("V", 0.) > 1. { eprintln!("   annealed {} -> {cost} moves {} work {before}", self.cost, moves.len()); }
         let goes_on = cost <= self.cost + self.cost / TOLERATED_PART;
         if cost < self.cost {
             (self.moves, self.cost) = (moves, cost);

@@ -117,10 +117,10 @@ impl Lap {
         meter: &mut Meter<'_>,
     ) -> Option<()> {
         // Sizes vary, so that the seams of one lap are not those of the last.
-        let most = searcher
-            .rng
-            .random_range(REGION_GATES * 7 / 8..=REGION_GATES);
-        let is_full = |gates, qubits| gates >= most || qubits > REGION_QUBITS;
+        let size = regraft_route::knob(if self.style.only_refines { "RRG" } else { "RG" }, REGION_GATES as f64) as usize;
+        let wide = regraft_route::knob(if self.style.only_refines { "RRQ" } else { "RQ" }, REGION_QUBITS as f64) as usize;
+        let most = searcher.rng.random_range(size * 7 / 8..=size);
+        let is_full = |gates, qubits| gates >= most || qubits > wide;
         let venture = &mut self.venture;
         let (nodes, is_cut) = venture.front.region(&venture.tile.graph, is_full)?;
         meter.tries += 1 + 2 * nodes.len() as u64;

@@ -27,7 +27,7 @@ impl Default for Habits {
     fn default() -> Self {
         Self {
             cursor: 0.0,
-            far_gates: FIRST_FAR_GATES,
+            far_gates: regraft_route::knob("FFG", FIRST_FAR_GATES.into()) as u32,
             caution: 1.0,
         }
     }

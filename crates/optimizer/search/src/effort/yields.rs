@@ -141,6 +141,8 @@ impl Yields {
     /// Each method's share of the time, which grows with the square of its rate.
     fn weights(&self) -> [f32; 3] {
         let rates = self.methods.map(Yield::rate);
+        let far = regraft_route::knob("FAR", 0.) as f32;
+        if far > 0. { return [1.0, regraft_route::knob("NEAR", 1.) as f32, far]; }
         let best = rates.into_iter().fold(0.0, f32::max);
         rates.map(|rate| (rate / best).powi(2).max(LEAST_WEIGHT))
     }

@@ -138,8 +138,8 @@ impl Attempt {
         });
         let allowance = Allowance {
             rehearsal_tries: rehearsal.is_some().then_some([short, long]),
-            rival_tries: terms.tries * RIVALS_PERCENT / 100,
-            beam_tries: terms.tries * BEAM_PERCENT / 100 * (3 * routing).min(nodes.len()) as u64
+            rival_tries: terms.tries * regraft_route::knob("RIV", RIVALS_PERCENT as f64) as u64 / 100,
+            beam_tries: terms.tries * (RIVALS_PERCENT + BEAM_PERCENT - regraft_route::knob("RIV", RIVALS_PERCENT as f64) as u64) / 100 * (3 * routing).min(nodes.len()) as u64
                 / nodes.len() as u64,
             steps: MOST_STEPS.saturating_sub(ROUTING_STEPS_A_CNOT * cnots),
             is_last: !terms.is_cut,

@@ -170,7 +170,7 @@ impl Plans {
         )?;
         let route = refinement.route();
         let work = (WORK_A_TRY * (allowance.rival_tries + allowance.beam_tries))
-            .min(MOST_REFINING_A_MOVE * route.moves.len() as u64);
+            .min(regraft_route::knob("MREF", MOST_REFINING_A_MOVE as f64) as u64 * route.moves.len() as u64);
         refinement.plan_for(work);
         Some(Self {
             device,
@@ -247,7 +247,7 @@ impl Plans {
             }
             Round::Wide => {
                 let best = self.best.as_ref()?;
-                let tries = self.allowance.beam_tries * (100 - REFINING_PERCENT) / 100;
+                let tries = self.allowance.beam_tries * (100 - regraft_route::knob("REFP", REFINING_PERCENT as f64) as u64) / 100;
                 let width = (tries / best.tries_a_width).clamp(1, MAX_WIDTH);
                 let entry = self.enter(best.plan.clone(), Some(width), best.is_backwards, searcher);
                 (self.entry, self.round) = (Some((entry, None)), Round::Refining);
@@ -280,8 +280,8 @@ impl Plans {
         ) = (self.best.as_mut()?, self.allowance);
         let (refinement, left) = self.refinement.get_or_insert_with(|| {
             let (device, task) = (self.device.clone(), best.plan.task.clone());
-            let work = WORK_A_TRY * beam_tries * REFINING_PERCENT / 100;
-            let most = MOST_REFINING_A_MOVE * best.route.moves.len() as u64;
+            let work = WORK_A_TRY * beam_tries * regraft_route::knob("REFP", REFINING_PERCENT as f64) as u64 / 100;
+            let most = regraft_route::knob("MREF", MOST_REFINING_A_MOVE as f64) as u64 * best.route.moves.len() as u64;
             let mut refinement =
                 Refinement::new(device, task, &best.route, is_last, searcher.rng.random());
             refinement.plan_for(work.min(most));
@@ -406,6 +406,7 @@ impl Plans {
 
     /// Takes in the route of a plan, which is that of a `rival` or of none.
     fn rank(&mut self, routed: Routed, rival: Option<usize>) {
+        if regraft_route::knob("V", 0.) > 1. { eprintln!("   plan {rival:?} wide {} logical {} routed {} rehearsed {:?} closing {} tries {:?}", routed.is_wide, routed.plan.task.cnots(), routed.route.cnots, routed.rehearsed, routed.closing_gates(), rival.map(|it| self.rivals[it].trial.tries)); }
         // The circuit as it was given is where both rivals start.
         let owners = (0..)
             .zip(&mut self.rivals)

@@ -51,6 +51,7 @@ pub(crate) struct Style {
 pub(crate) struct Schedule {
     /// Whether a worker has found that the circuit has a coupling, and the library the rules.
     pub is_in_use: bool,
+    was_large: bool,
     /// The number of the lap that is under way or next, and the share of the circuit that has had it.
     lap: u32,
     covered: f32,
@@ -100,10 +101,15 @@ impl Schedule {
         self.is_due(age).then_some(())?;
         let has_paid = self.last.map(|last| last.has_paid);
         let share = STAY_SHARES[usize::from(has_paid != Some(false))];
+        let k = |name, default: f32| regraft_route::knob(name, default.into()) as f32;
+        let share = share * k("OS", 0.35) / 0.35;
         let most = (share * stay as f32 / gates.max(1) as f32).min(MOST_TRIES);
         let tries = match self.last {
-            None if gates > SMALL_TILE_GATES => Some(FIRST_TRIES[0]),
+            None if gates > SMALL_TILE_GATES => { self.was_large = true; Some(FIRST_TRIES[0]) }
             None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
+            Some(_) if self.is_opening() && self.lap as f32 >= k("LAPS", 99.) + f32::from(self.was_large) => None,
+            Some(_) if self.is_opening() && k("LAPS", 99.) < 99. => Some(most),
+            Some(_) if !self.is_opening() && k("AS", 0.) > 0. => Some(k("AS", 0.) * stay as f32 / gates.max(1) as f32),
             Some(last) if self.is_opening() => {
                 let [least, next] = GROWTH.map(|growth| growth * last.tries_a_gate);
                 let again = LEAST_TRIES_AGAIN.max(LEAST_SHARE_AGAIN * last.tries_a_gate);

@@ -90,6 +90,7 @@ impl Run<'_, '_> {
             return Some(());
         };
         if lap.advance(draft, self.searcher, &mut self.meter).is_none() {
+            if regraft_route::knob("V", 0.) > 0. { eprintln!("lap refines {} tries {} {} -> {} gates {} stay {}", lap.style.only_refines, lap.style.tries_a_gate, lap.cnots, draft.cost.two_qubit, draft.cost.gates, draft.stay); }
             let gain = [lap.cnots - draft.cost.two_qubit, lap.cnots];
             effort
                 .routing

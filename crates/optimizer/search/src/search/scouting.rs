@@ -116,7 +116,7 @@ impl Run<'_, '_> {
             part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
         let walking = self.tile.effort.yields.walking_rate() * TRIES_A_STEP;
         let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
-        let longest = longest * [1.0, COUPLED_LENGTH][usize::from(may_sweep)];
+        let longest = longest * [1.0, regraft_route::knob("CL", COUPLED_LENGTH.into()) as f32][usize::from(may_sweep)];
         let passes = (share / longest).log(LENGTH_RATIO).ceil();
         let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
@@ -159,7 +159,7 @@ impl Run<'_, '_> {
             Sweeps::new(
                 &region,
                 course.steps,
-                length / wanted,
+                length / wanted * regraft_route::knob("WARM", 1.) as f32,
                 SmallRng::from_rng(rng),
             )
         });
@@ -246,6 +246,7 @@ impl Run<'_, '_> {
         let wear = wear.sum::<u32>() / region.len() as u32;
         let placed = self.placer().propose(&rules, &proposal);
         (placed.made.iter()).for_each(|node| self.tile.draft.wear[node.index()] = wear);
+        if is_far && regraft_route::knob("V", 0.) > 0. { eprintln!("far {cnots} gain {gain} steps {} wins {} now {} stay {}", placed.steps, placed.wins.len(), self.tile.draft.cost.two_qubit, self.tile.draft.stay); }
         if is_far {
             self.tile
                 .effort
