@@ -97,7 +97,7 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
     let (cast, draft) = (at.rules.network.as_ref()?.cast, at.draft);
     let has_time = draft.stay > LEAST_TRIES * draft.cost.two_qubit as u64
         && (draft.cost.two_qubit < LEAST_STAY.0 || draft.stay > LEAST_STAY.1);
-    let is_due = regraft_route::knob("PER", 1.) > 0. && has_time && !draft.routing.is_unrouted && !at.notes.is_walked && !draft.is_engaged;
+    let is_due = has_time && !draft.routing.is_unrouted && !at.notes.is_walked && !draft.is_engaged;
     start_if(is_due, || Slices::new(draft, cast))
 }
 

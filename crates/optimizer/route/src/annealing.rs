@@ -68,6 +68,8 @@ pub(crate) struct Annealing {
     /// The first temperature, and the steps at which it has cooled.
     hot: f32,
     steps: u64,
+    /// The share of its course that one step takes.
+    cooling: f32,
     /// The qubit whose line is next.
     turn: usize,
     stretches: [Vec<Event>; 2],
@@ -87,8 +89,9 @@ impl Annealing {
                 temperature: 0.0,
                 steps: 0,
             },
-            hot: (HOT[0] + HEAT_A_DOUBLING * doublings).clamp(HOT[0], HOT[1]),
+            hot: (HOT[0] + HEAT_A_DOUBLING * doublings).clamp(HOT[0], HOT[1]) * k!("AHOT", 1.),
             steps,
+            cooling: 1.0 / steps.max(1) as f32,
             turn: 0,
             stretches: Default::default(),
         }
@@ -99,19 +102,33 @@ impl Annealing {
         self.chance.steps / STEPS_A_UNIT
     }
 
+    /// Cools from here on within at most so much `work`.
+    pub fn hurry(&mut self, work: u64) {
+        let most = work.saturating_mul(STEPS_A_UNIT);
+        if self.steps.saturating_sub(self.chance.steps) > most {
+            self.cooling = self.left() / most.max(1) as f32;
+            self.steps = self.chance.steps + most;
+        }
+    }
+
+    /// The share of its course that is still to come.
+    fn left(&self) -> f32 {
+        self.cooling * self.steps.saturating_sub(self.chance.steps) as f32
+    }
+
     /// Tries changes all along one qubit's line. Once it has cooled it returns the moves, which may
     /// be dearer than those it was given.
     pub fn advance(&mut self) -> Option<Vec<Move>> {
         if self.chance.steps >= self.steps {
             return Some(self.lines.moves(&self.device));
         }
-        let left = 1.0 - self.chance.steps as f32 / self.steps as f32;
-        self.chance.temperature = (COLD + (self.hot - COLD) * left).min(COLD * left / QUENCH);
+        let left = self.left();
+        self.chance.temperature = { let cold = k!("ACOLD", COLD); (cold + (self.hot - cold) * left).min(cold * left / QUENCH) };
         self.turn = (self.turn + 1) % self.lines.of.len();
         let (qubit, mut place) = (self.turn as Qubit, 1);
         while place < self.lines.line(qubit).len() {
             self.chance.steps += VISIT_STEPS;
-            self.add_swap(qubit, place);
+            for _ in 0..k!("ADDS", 1.) as u32 { self.add_swap(qubit, place); }
             self.change_event(qubit, place);
             place += 1;
         }

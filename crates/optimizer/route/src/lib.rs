@@ -5,12 +5,14 @@
 //! that leaves every qubit where the circuit did. A [`Refinement`] goes on from there. Nothing here
 //! proves anything.
 
+macro_rules! k { ($name:literal, $default:expr) => {{ static K: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default as f32, |it| it.parse().unwrap())); *K }}; }
 mod annealing;
 mod beam;
 mod device;
 mod neighbourhood;
 mod placement;
 mod refine;
+mod rerouting;
 mod task;
 mod tokens;
 mod unroute;
@@ -21,6 +23,7 @@ pub use beam::Beam;
 pub use device::Device;
 pub use placement::{Legs, Terms, Trip, anneal, embed};
 pub use refine::Refinement;
+pub use rerouting::Rerouting;
 pub use task::{Interaction, Task};
 pub use tokens::swaps_between;
 pub use unroute::{Piece, Unrouted};

@@ -121,6 +121,19 @@ impl Refinement {
             .or_else(|| self.annealing(long, 0));
     }
 
+    /// Gives it one annealing of so much [work](Beam::work), and nothing after that.
+    pub(crate) fn plan_to_anneal(&mut self, work: u64) {
+        self.annealing = self.annealing(work, 0);
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.annealing.is_none()
+    }
+
+    pub(crate) fn hurry(&mut self, work: u64) {
+        (self.annealing.iter_mut()).for_each(|it| it.0.hurry(work));
+    }
+
     /// Does a little more, and returns the [work](Beam::work) done.
     pub fn advance(&mut self) -> u64 {
         let Some((annealing, next)) = &mut self.annealing else {

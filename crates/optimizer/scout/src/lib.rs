@@ -15,6 +15,7 @@
 //! | Annealing under a coupling, by moves of any reach | `sweep` |
 //! | Regions that repeat | `program`, `passage`, `periods`, `synthesis`, `instalments` |
 
+macro_rules! k { ($name:literal, $default:expr) => {{ static K: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default as f32, |it| it.parse().unwrap())); *K }}; }
 mod answers;
 mod block;
 mod frames;

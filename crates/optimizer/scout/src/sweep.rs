@@ -73,6 +73,8 @@ pub struct Sweeps {
     first_heat: f32,
     /// Whether any move may add entanglers, even for one sweep.
     may_climb: bool,
+    region: Region,
+    blocked: u64,
     rng: SmallRng,
     retiming: Retiming,
     index: Index,
@@ -94,8 +96,10 @@ impl Sweeps {
             cursor: 0,
             swept: 0,
             length,
-            first_heat: warmth * (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
+            first_heat: k!("SHOT", 1.) * warmth * (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
             may_climb: true,
+            region: region.clone(),
+            blocked: 0,
             rng,
             retiming: Retiming::default(),
             index: Index::default(),
@@ -158,10 +162,31 @@ impl Sweeps {
         1 + swept / SWEEPS_A_STEP
     }
 
+    /// Temporary.
+    pub fn advance_with(&mut self, scout: &mut crate::Scout) -> u64 {
+        let steps = k!("BLEN", 10.) as u64 * self.gates.len() as u64;
+        if self.cursor > 0 || ((self.blocked + steps * SWEEPS_A_STEP) as f32) > k!("BS", 0.) * self.swept as f32 {
+            return self.advance();
+        }
+        self.tracks.write(&self.gates, &mut self.region);
+        let mut course = crate::Course::new(steps, 1);
+        (course.heat, course.permuting, course.is_plain) = (k!("BHEAT", 0.) * self.heat().0, crate::Permuting::Never, false);
+        let mut trek = crate::Trek::new(&self.region, course);
+        let mut taken = 0;
+        while !trek.is_over() { taken += trek.advance(scout); }
+        if self.region.wires.iter().all(|it| it.after.is_none() && it.before.is_none()) {
+            self.region.parts = (0..).zip(trek.finish()).collect();
+            (self.tracks, self.device, self.gates) = Tracks::lay(&self.region).unwrap();
+        }
+        self.blocked += taken * SWEEPS_A_STEP;
+        self.swept += taken * SWEEPS_A_STEP;
+        taken
+    }
+
     fn heat(&self) -> Heat {
         let progress = self.swept as f32 / self.length.max(1) as f32;
-        let cooled = 1.0 - (1.0 - LAST_HEAT) * progress / QUENCH[0];
-        let quenched = LAST_HEAT * (QUENCH[1] - progress) / (QUENCH[1] - QUENCH[0]);
+        let cooled = 1.0 - (1.0 - k!("SLAST", LAST_HEAT)) * progress / QUENCH[0];
+        let quenched = k!("SLAST", LAST_HEAT) * (QUENCH[1] - progress) / (QUENCH[1] - QUENCH[0]);
         Heat(self.first_heat * cooled.min(quenched).max(0.0))
     }
 

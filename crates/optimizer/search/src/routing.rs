@@ -7,6 +7,7 @@
 mod attempt;
 mod entry;
 mod ladders;
+mod lean;
 mod plans;
 mod proof;
 mod region;
@@ -25,10 +26,11 @@ use regraft_tile::budget::Meter;
 use regraft_tile::draft::Draft;
 
 use self::attempt::{Attempt, Ending, Terms};
+pub(crate) use self::lean::LeanLap;
 use self::region::Front;
 pub(crate) use self::rules::RoutingRules;
 pub(crate) use self::schedule::Schedule;
-use self::schedule::Style;
+pub(crate) use self::schedule::Style;
 use self::venture::Venture;
 use crate::Searcher;
 

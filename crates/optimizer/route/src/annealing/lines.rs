@@ -73,7 +73,7 @@ pub(super) struct Lines {
 #[inline]
 pub(super) fn toll(distance: u16, is_gadget: bool) -> i32 {
     let hops = i32::from(distance) - 1;
-    (HOP_TOLL * hops - i32::from(!is_gadget) * (HOP_TOLL - BRIDGE_COST as i32)).max(0)
+    { let toll = k!("TOLL", HOP_TOLL) as i32; (toll * hops - i32::from(!is_gadget) * (toll - BRIDGE_COST as i32)).max(0) }
 }
 
 impl Lines {

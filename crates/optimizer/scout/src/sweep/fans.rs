@@ -27,7 +27,7 @@ const TRIPLES: f32 = 0.3;
 const TABLE_BITS: u32 = 11;
 
 pub(super) fn seek(index: &mut Index, gates: &[Gate], rng: &mut SmallRng) {
-    for (gate, time, lots) in sample(gates, HUBS, rng).filter(|it| it.0.is_on_two_wires()) {
+    for (gate, time, lots) in sample(gates, k!("HUBS", HUBS), rng).filter(|it| it.0.is_on_two_wires()) {
         let plane = index.ports(gate.wires[lots & 1], time)[0].plane;
         index.seek(plane.of(gate.axes[lots & 1]), time, Quest::Hub, SINGLES);
     }

@@ -44,7 +44,7 @@ pub(super) fn sample<'a>(
 }
 
 pub(super) fn seek(index: &mut Index, gates: &[Gate], heat: Heat, rng: &mut SmallRng) {
-    for (gate, time, lots) in sample(gates, SPAWNS * heat.0, rng) {
+    for (gate, time, lots) in sample(gates, k!("SPAWNS", SPAWNS) * heat.0, rng) {
         if gate.is_on_two_wires() {
             let (wire, axis) = (
                 gate.wires[lots & 1],
@@ -54,7 +54,7 @@ pub(super) fn seek(index: &mut Index, gates: &[Gate], heat: Heat, rng: &mut Smal
             index.seek(print, time, Quest::Spawn(wire, axis), PAIRS);
         }
     }
-    for (gate, time, lots) in sample(gates, WEIGHED, rng).filter(|it| it.0.wires[1] == NOWHERE) {
+    for (gate, time, lots) in sample(gates, k!("WEIGHED", WEIGHED), rng).filter(|it| it.0.wires[1] == NOWHERE) {
         let (ports, axis) = (index.ports(gate.wires[0], time - 1), gate.axes[0]);
         let beside = match lots & 1 {
             0 => index.keys[time as usize].home,

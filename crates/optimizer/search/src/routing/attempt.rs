@@ -122,11 +122,7 @@ impl Attempt {
         let unrouted = Unrouted::new(&circuit, rules.kinds.cnot);
         let cnots = native.gates.iter().filter(|gate| gate.arity() == 2).count();
         let routing = circuit.gates.len() - unrouted.circuit.gates.len();
-        let is_known = circuit
-            .gates
-            .iter()
-            .all(|gate| rules.face(gate.op.kind, 0).is_some());
-        (circuit.wires > 2 && routing * LEAST_ROUTING_PART > cnots && is_known).then_some(())?;
+        is_worth_routing(&circuit, &unrouted, rules).then_some(())?;
         let coupling = allowed_pairs(device, tile, &native, nodes);
         let [short, long] = REHEARSAL_PARTS.map(|part| terms.tries / part);
         let may_rehearse = !terms.style.only_refines
@@ -229,6 +225,14 @@ impl Attempt {
         self.flattening = Some(Box::new((circuit, trail, sweeps)));
         None
     }
+}
+
+/// Whether routing knows all gates of a `routed` circuit, and has enough of them to remove.
+pub(super) fn is_worth_routing(routed: &Circuit, unrouted: &Unrouted, rules: &RoutingRules) -> bool {
+    let cnots = routed.gates.iter().filter(|it| it.arity() == 2).count();
+    let routing = routed.gates.len() - unrouted.circuit.gates.len();
+    let is_known = (routed.gates.iter()).all(|gate| rules.face(gate.op.kind, 0).is_some());
+    routed.wires > 2 && routing * LEAST_ROUTING_PART > cnots && is_known
 }
 
 /// What a `change` between `rzz` and CNOTs makes of the `circuit` that `trail` leads to.

@@ -3,7 +3,7 @@
 use regraft_provers::clifford::Cast;
 
 use super::{Run, Searcher, TileSearch};
-use crate::routing::Lap;
+use crate::routing::{Lap, LeanLap};
 
 /// With so many tries for each gate, the first lap comes before most of the first pass.
 const EARLY_LAP_TRIES: u64 = 40;
@@ -16,6 +16,7 @@ const SHARED_TILE_GATES: i64 = 40_000;
 #[derive(Default)]
 pub(super) struct Laps {
     current: Option<Box<Lap>>,
+    lean: Option<Box<LeanLap>>,
     has_lapped: bool,
     /// Whether none may begin before the lease is renewed.
     is_put_off: bool,
@@ -29,7 +30,7 @@ pub(super) struct Laps {
 
 impl Laps {
     pub fn claims_stay(&self) -> bool {
-        self.current.is_some() && !self.is_unclaimed
+        (self.current.is_some() || self.lean.is_some()) && !self.is_unclaimed
     }
 }
 
@@ -59,6 +60,12 @@ impl TileSearch {
 impl Run<'_, '_> {
     /// Takes the lap that is under way or due a little further. `None` if there is none.
     pub(super) fn route(&mut self) -> Option<()> {
+        if let Some(mut lean) = self.tile.laps.as_mut()?.lean.take() {
+            let rules = self.searcher.memory.pass_rules.clone();
+            let goes_on = lean.advance(&rules, &mut self.placer());
+            self.tile.laps.as_mut()?.lean = goes_on.map(|()| lean);
+            return Some(());
+        }
         let TileSearch {
             draft,
             effort,
@@ -85,6 +92,13 @@ impl Run<'_, '_> {
             (goes_on || is_kept || draft.cost.gates < SHARED_TILE_GATES).then_some(())?;
             effort.routing = schedule;
             let style = style?;
+            if let Some(cast) = self.searcher.cast().filter(|_| style.only_refines && regraft_route::knob("LEAN", 0.) > 0.) {
+                let seed = rand::RngExt::random(&mut self.searcher.rng);
+                laps.lean = Some(Box::new(LeanLap::new(draft, rules, cast, seed)));
+                effort.routing.note(style, draft.cost.gates, [0, 1], *is_whole);
+                (self.tile.tidying, self.tile.until_tidying) = (None, 0);
+                return Some(());
+            }
             laps.current = Some(Box::new(Lap::new(rules.clone(), draft, style)));
             laps.is_unclaimed = laps.has_lapped;
             return Some(());
