@@ -6,7 +6,7 @@ C = dict(a="gen:0:20000:1", b="gen:0:30000:2", c="gen:1:20000:3", d="gen:2:20000
  f="weightedsum_n24_grid7x7_basic_cx:24000", g="qwalk_n12_hex3_l1_cx:16000", h="h2o_bk_n14_grid4x4_tket_cx:20000",
  i="qaoa_ba_n149_hex9_cz:35000", j="prepare_alias_256_grid8x8_l1_cz:30000", k="hrsmult_n33_hex5_cz:30000", l="givens_n16_line16_l1_cx:16000",
  m="gen:0:120000:6", n="gen:2:60000:7", p="qaoa40:99999", q="mix42:99999", r="mix120:99999", s="four64:99999", t="all80:99999", u="mix390:999999", v="mix800:999999")
-M = dict(N="LEAN=1 LAPS=1 OS=.045 AS=.3 FAR=8 NEAR=2 FFG=48000 PER=0 CL=1000", L="LAPS=1 OS=.03 RIV=50 AS=.25 RRG=50000 RRQ=2000 MREF=1e7 ATRIAL=2 ALONG=90 FAR=20 FFG=48000 PER=0 CL=1000", W="RG=50000 RQ=2000", B="")
+M = dict(S="STOP=1 FT=100", X="RG=45000 RQ=1000", N="LEAN=1 LAPS=1 OS=.045 AS=.3 FAR=8 NEAR=2 FFG=48000 PER=0 CL=1000", L="LAPS=1 OS=.03 RIV=50 AS=.25 RRG=50000 RRQ=2000 MREF=1e7 ATRIAL=2 ALONG=90 FAR=20 FFG=48000 PER=0 CL=1000", W="RG=50000 RQ=2000", B="")
 def run(job):
     config, case = job
     env = dict(os.environ)

@@ -77,6 +77,8 @@ pub struct Beam {
     pub keeps_closing: bool,
     /// Whether the qubits must end on their goals, as they must at first.
     pub has_goals: bool,
+    /// Temporary.
+    pub cut_homing: f64,
 }
 
 impl Beam {
@@ -106,6 +108,7 @@ impl Beam {
             closing: None,
             keeps_closing: true,
             has_goals: true,
+            cut_homing: 1.0,
         }
     }
 
@@ -149,6 +152,7 @@ impl Beam {
         let least = (HOMING_DEPTH * sites as f64 / self.task.interactions.len() as f64)
             .clamp(LEAST_HOMING[0], LEAST_HOMING[1]);
         let homing = least + (1.0 - least) * share * share;
+        let homing = homing * if self.keeps_closing { 1.0 } else { self.cut_homing };
         brood.homing = (f64::from(UNIT) * homing) as i32 * i32::from(self.has_goals);
         let Scratch {
             layout,

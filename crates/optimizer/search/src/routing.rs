@@ -97,7 +97,7 @@ impl Lap {
                 venture.debt += toll;
                 let mut nodes = venture.place(draft, &nodes, wins);
                 if let Some(closing_gates) = closing_gates {
-                    let tail = closing_gates + nodes.len() / TAIL_PART;
+                    let tail = closing_gates + nodes.len() / regraft_route::knob("TAIL", TAIL_PART as f64) as usize;
                     region::drop_tail(&venture.tile.graph, &mut nodes, tail);
                 }
                 venture.front.sweep(&venture.tile.graph, &nodes);

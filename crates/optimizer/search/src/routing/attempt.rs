@@ -257,7 +257,7 @@ impl Region {
     /// A result by this route must have fewer CNOTs.
     fn bar(&self, best: &Routed) -> i64 {
         let is_borrowing = self.terms.may_borrow && !self.terms.style.only_refines;
-        let loan = i64::from(is_borrowing) * best.closing_gates() as i64 * BORROWING_PERCENT / 100;
+        let loan = i64::from(is_borrowing) * best.closing_gates() as i64 * regraft_route::knob("BOR", BORROWING_PERCENT as f64) as i64 / 100;
         self.cnots - self.terms.debt - self.toll(best) + loan
     }
 

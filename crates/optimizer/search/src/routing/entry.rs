@@ -75,6 +75,7 @@ impl Entry {
         let task = reversal.as_ref().unwrap_or(&routed.plan.task).clone();
         let mut beam = Beam::new(device.clone(), task, width as usize, seed);
         beam.keeps_closing = allowance.is_last;
+        beam.cut_homing = regraft_route::knob("HOM", 1.);
         Self {
             rehearsal_tries: (allowance.rehearsal_tries).map(|it| it[usize::from(routed.is_wide)]),
             routed,

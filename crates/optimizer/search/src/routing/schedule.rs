@@ -105,7 +105,7 @@ impl Schedule {
         let share = share * k("OS", 0.35) / 0.35;
         let most = (share * stay as f32 / gates.max(1) as f32).min(MOST_TRIES);
         let tries = match self.last {
-            None if gates > SMALL_TILE_GATES => { self.was_large = true; Some(FIRST_TRIES[0]) }
+            None if gates > SMALL_TILE_GATES => { self.was_large = k("FT", 0.) == 0.; Some(k("FT", FIRST_TRIES[0])) }
             None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
             Some(_) if self.is_opening() && self.lap as f32 >= k("LAPS", 99.) + f32::from(self.was_large) => None,
             Some(_) if self.is_opening() && k("LAPS", 99.) < 99. => Some(most),

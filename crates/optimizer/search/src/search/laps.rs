@@ -89,7 +89,7 @@ impl Run<'_, '_> {
             let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
             let goes_on = style.is_some_and(|style| !style.only_refines);
             let is_kept = laps.ended_at.is_none_or(|then| age > then + KEPT_AGE);
-            (goes_on || is_kept || draft.cost.gates < SHARED_TILE_GATES).then_some(())?;
+            (goes_on || is_kept || *is_whole || draft.cost.gates < SHARED_TILE_GATES).then_some(())?;
             effort.routing = schedule;
             let style = style?;
             if let Some(cast) = self.searcher.cast().filter(|_| style.only_refines && regraft_route::knob("LEAN", 0.) > 0.) {
@@ -105,6 +105,7 @@ impl Run<'_, '_> {
         };
         if lap.advance(draft, self.searcher, &mut self.meter).is_none() {
             if regraft_route::knob("V", 0.) > 0. { eprintln!("lap refines {} tries {} {} -> {} gates {} stay {}", lap.style.only_refines, lap.style.tries_a_gate, lap.cnots, draft.cost.two_qubit, draft.cost.gates, draft.stay); }
+            if regraft_route::knob("STOP", 0.) > 0. { println!("0 {0} {0} {0}", draft.cost.two_qubit); std::process::exit(0); }
             let gain = [lap.cnots - draft.cost.two_qubit, lap.cnots];
             effort
                 .routing
