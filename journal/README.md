@@ -55,6 +55,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A scout that is ten to thirty times faster, and that no proof can follow](scout.md)
 - [The scout again, with a prover](scout-with-proof.md)
 - [A faster scout, and longer treks](scout-speed.md)
+- [A kernel for QAOA: an in-place XOR program](xor-kernel.md)
 - [Shorter paths between two wires](two-wires.md)
 
 ## Searching a tile
@@ -79,6 +80,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Swaps in cz and ecr](alignment.md)
 - [A faster first pass, and cheap gains first](first-pass-speed.md)
 - [Budgets for the stages, and the regression on two million gates](stage-budgets.md)
+- [Sprints: when not even the quick stages can finish](sprints.md)
 - [Wins wait in the tile, and are folded on the way out](backlog.md)
 - [Windows that are not convex](windows.md)
 - [Reuse: two indexes, shapes without angles, and the order of discovery](reuse.md)
@@ -94,6 +96,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One ring for a long circuit, and the planners that lost](one-ring.md)
 - [A grid for dense Clifford circuits](grid.md)
 - [Sweeps between the rounds of a trek](interludes.md)
+- [Why more time gave wide circuits a worse count](wide-circuits.md)
 
 ## Routed circuits
 
@@ -109,6 +112,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Depth: a bound that chooses among gains](depth.md)
 - [Ladders of parities](ladders.md)
 - [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
+- [The lean lap](lean-laps.md)
 
 ## Extraction
 
@@ -197,6 +201,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Three known issues of the client that no small change fixes](limits-of-the-client.md)
 - [A local batch that is larger than memory takes turns](local-turns.md)
 - [One owner for each circuit](owners.md)
+- [Owners are judged by their progress, and every job ends](progress.md)
 - [A result that stands alone](results-stand-alone.md)
 - [A client that holds no batch](thin-client.md)
 - [Carrying past an edit inside a large rewrite](carrying-edits.md)
@@ -233,6 +238,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Set-ups without clocks](set-ups-without-clocks.md)
 - [The last diffs of a final result](last-diffs.md)
 - [The bodies of loops, conditions and subroutines](bodies.md)
+- [Compressed inputs](compressed-inputs.md)
+- [Keeping Toffoli gates whole](kept-gates.md)
 
 ## Bugs
 

@@ -148,3 +148,15 @@ The later program was built without link-time optimisation, and the load moved b
 Their runs have 5 or 8 s. On a twelfth of a core a job may rightly do nothing in that time. Longer times for all would slow every run, and a plain retry
 would hide a job that stalls by itself. So a run is repeated, four times as long, only if it fell short *and* the kernel's counts show that it waited for a core
 for over half of its time and ran for under half. The assertions are as they were.
+
+## One planner
+
+A local run and a cluster's client each worked out the last moments, with their own constants for the slack, the syncs and the reports. The local one read the clock and the disk as it did so, so its tests needed both.
+Both now use `planner`, which takes and gives seconds.
+
+How results are lined up before those moments still differs, on purpose. A local run must tell its owners the end of search when they begin, since their rounds are planned by it. A client gives deadlines at the last moment, by its measured pace.
+And the queue would trickle a huge batch out one result at a time, which measures the disk's delay and not its rate. That was judged on paper.
+
+A short run still returns 10 to 30% early. Its last diffs get two thirds of the time of writing, and for 200,000 gates in 1 s on one core they took 20 ms of 122. So I capped that at 6% of the cores' time, with the same cutoff.
+The run returned 40 ms later, but cut 4.2% instead of 7.0%, and in 3 s 12.1% instead of 15.2%. Those are single runs on a busy machine, of builds that differed in more, but nothing spoke for the cap, and I took it out.
+A last harvest that misses the cutoff probably costs more than the further search gains.

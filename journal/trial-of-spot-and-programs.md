@@ -6,21 +6,21 @@ The tester was a model that wrote none of this code. It used the program as a us
 
 | | Promise | Verdict |
 |---|---|---|
-| 1 | A result equals its input on every state with the declared zeros, with bodies, a free layout, a library, regions or pieces | Held |
+| 1 | A result equals its input on every state with the declared zeros, with bodies, a free layout, a library, regions or pieces | Held in these runs, which missed find 4 |
 | 2 | `--from` and a rerun keep no gain whose assumption was withdrawn | Held |
 | 3 | A body keeps its pairs. With a kept layout no count rises. | Held |
 | 4 | `verify` accepts no changed circuit, proof or list of zeros that makes a result wrong | Held |
 | 5 | Syndrome extraction keeps its gates in loops and subroutines, even with `all,resets` | Held, on one code |
 | 6 | The passes and `regraft.cirq` keep the operation and its phase. A bloq's ancillas end in 0. | Held |
-| 7 | Every tool that reads an input reads its result | **Broke**: find 3 |
+| 7 | Every tool that reads an input reads its result | **Broke**: find 3, since fixed |
 | 8 | Bad lists, maps and gains get a clear error | Held |
 | 9 | The estimated chance of success is true, and not below that of Qiskit's level 3 | Nearly: see below |
 | 10 | Under any signal the best never rises, a final result is no dearer than any before it, and never changes | Held |
-| 11 | Every job is final by its deadline | **Late** by up to 4.6 s, before owners were judged by progress |
+| 11 | Every job is final by its deadline | **Late** by 2 to 5 s if an owner is lost in a short job's last 3 s. The guarantees admit that. |
 | 12 | On `SIGTERM` a worker exits with 0 within 18 s. One that has gone is forgotten. | Held: within 3.8 s, and after 5 to 6 s |
 | 13 | Any voter relays. Control bears a lost zone and a restart. Repair goes by bytes. | Held |
 | 14 | `--min-gain`, the probes, `regraft_wanted_cores`, the event log and `compare --tolerance` do as the manual says | Held |
-| 15 | What an earlier build stored opens whole | **Broke**: finds 1 and 2 |
+| 15 | What an earlier build stored opens whole | **Broke**: finds 1 and 2, since fixed |
 
 ## What was run
 
@@ -48,6 +48,7 @@ and compares states, probabilities and bits. The build was one with bodies, from
 | 1 | After an upgrade from `fa0eace7`, the final result of any file with a body could not be fetched: "the cluster's result is of another input". A running job of such a file ended stale. |
 | 2 | After an upgrade from `bfebd4b7`, a routed file with a subroutine could not be fetched if its result was its input. The subroutine's wires were held to the old pairs. |
 | 3 | In `for int x in [0:1] { cz q[0],q[1]; y q[0]; … }` the optimised body calls the gate `x`, which the loop's variable hides. `verify` accepts that, and Qiskit loads the input but not the result. So it goes with `h`, and a subroutine's parameter is treated alike. |
+| 4 | With `def z(qubit a) { … }` and `if (c[0]) z q[0];`, a known 0 outlasted the call, and a `cx` was wrongly removed. Its developer found this. The trial had redefined `z` only as a gate, and then reproduced it. Seven similar files held. |
 
 Smaller things:
 
@@ -56,15 +57,33 @@ Smaller things:
 - A random circuit of 12 `cx` and as many `rx` was taken for syndrome extraction, and so refused a free layout. `bfebd4b7` does the same.
 - `/readyz` stays at 200 on a node whose peers are all dead. The manual promises no more.
 
+## After the fixes
+
+These ran on developers' builds from just before their commits, each with one part of the work. **The merged code was not tried,** nor the fix of find 4.
+
+| Build | Trial | Outcome |
+|---|---|---|
+| Fixes of finds 1 to 3 | Their scripts, both upgrades, and the traps | Held. From `fa0eace7` a final result has the same bytes, and a running job goes on to a final one. |
+| | 100 programs with `--keep-gates`; whole, joined, cut and misnamed compressed files | 300 results, none wrong. Bad files fail alone, with their cause. |
+| Owners by progress | Five more jobs under signals, 98 results | All right and on time, but no owner was hit in the last 3 s |
+| | An owner is paused, or killed, 2.5 s before the deadline of a 20 s job | Final 3.0 s, and 1.8 s, late |
+| | The stress test's stalled disk, vanished workers and slow links | Held. At 100 ms a job of 10 s removes 28 to 32%, against 54% with no delay. |
+| | Its owner that is cut from its replicas, and its reclaimed owners | **Not tested.** Both need an owner that does not store, and got none: owners now prefer storing nodes. |
+| The kernel for QAOA; the lean lap | 12 circuits each, on 10 qubits: QAOA, routed and mixed, with loops, zeros and layouts | None wrong |
+
 ## Existing tests that changed
 
-No fault test was removed, and none has a looser limit or fewer seeds.
+This covers `fa0eace7` to `22bacb2d`.
+
+One change is weaker, the first below. No other fault test was removed, and none has a looser limit or fewer seeds.
 
 | Test | Change | As strict? |
 |---|---|---|
+| `known_issue_five_of_eight_machines…` | Replaced by a simulated test in which the owner and the input survive | **No.** The new one shows its fix, but destroys no voter. The loss that remains is a known issue with no test. |
 | Consensus's `storm.rs` | Two more faults, drawn from 34 in place of 32 | In what it asserts, yes, and it must still catch each planted bug. But each old fault is 6% rarer and each seed takes another path, so a pass does not show that the old storms pass. The tester did not run those. |
 | Consensus's `tcp.rs`, `program.rs` | A call fails after 1.5 s of silence, and the callee sends signs of life | Yes: the transport's contract has changed, and narrow links are off unless asked for. But the limit on a call is now the test's own code, so these tests no longer cover the real one. |
 | The simulation's `Scenario::of`, `run.rs`, `faults.rs` | A quarter of the seeds rent workers | Yes. The draw comes last, so other seeds keep their scenarios. That quarter has three more kinds of fault, and so fewer of each old one. |
+| Its `faults.rs`, `user.rs` | Half of the stalled disks are only slow, and some pauses let a node run now and then. A postponed job is waited for again. | Yes: each job must still end. Full stalls are half as frequent, and a needless postponement is only counted. |
 | Its `shared.rs` | A worker that has gone must be no member | Stricter. A live worker need only be a member, which is the same as being up, since one that is down is forgotten. |
 | Its `losses.rs` | A zone may go after a worker has | Stricter |
 | Its planted bugs | No rented workers | The same as before |
@@ -74,7 +93,12 @@ No fault test was removed, and none has a looser limit or fewer seeds.
 | The tests of routing's schedule | They pin the lean lap's plan | They replace those of the opening laps, which are gone, and are as exact. |
 | `routes.rs`, the scout's sweeps | New calls | The same |
 | `test_zeros.py` | Regions end by `--min-gain`, and not after 1 s | The same assertions, though perhaps on less search |
-| `regraft/tests/cluster/main.rs` | A new module took the `cfg` of `carrying` | A slip, with no effect on Linux with glibc |
+| `regraft/tests/cluster/main.rs` | A new module took the `cfg` of `carrying` | A slip, since mended |
+| Two `known_issue` tests, of a slow export and of nodes that fall silent | Now plain tests | Stricter |
+| The planner's tests | Moved, and three became a table | Yes. Two bounds are scaled from 1,200 s to 1,000 s, and lower bounds are added. |
+| `qasm/tests/bodies.rs` | A loop's variable `x` is now `y` | Yes. That case had find 3, and `x` has a new one. |
+| `no_rule_adds_a_pair…`, of the rules for zeros | Compares longest paths, and no longer asks for a subsequence | It accepts more, but is exact: depth rises in no context just if no path between two wires grows. |
+| `an_opaque_gate_with_the_name…` | Removed by the fix of find 4 | `optimize` refuses that file, since its result needs the name. |
 
 ## Not tried
 

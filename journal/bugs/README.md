@@ -155,6 +155,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried gain was never reported to control](carried-gain-was-never-reported.md)
 - [A gate under two modifiers got no result](definitions-reordered.md)
@@ -310,6 +311,9 @@ Something grew outside the budget, or a passing lack of room was taken for final
 
 It was fixed where the work was not, it had no end, or the plan of the time left some work out.
 
+- [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
+- [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
+- [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
 - [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
 - [A small file that expands ended a long job at once](batch-ends-at-once.md)
 - [Catch-up fetched each page many times](catch-up-fetched-pages-again.md)
@@ -472,6 +476,7 @@ Scopes, definitions and names that clash.
 - [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
 - [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
+- [`--zero` took a subroutine for the standard gate of its name](subroutine-taken-for-a-diagonal-gate.md)
 
 ### Qiskit or pytket did something else
 

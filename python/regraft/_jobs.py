@@ -23,7 +23,7 @@ class Job:
         return JobStatus.from_json(run("jobs", [self.id], {"cluster": self.cluster}))
 
     def wait(self, timeout: float | None = None) -> JobStatus:
-        """Waits until it has finished. The status names the inputs that have failed.
+        """Waits until it has finished. The status names the inputs that are failed or postponed.
 
         Raises:
             TimeoutError: it has not finished in `timeout` seconds. It goes on.

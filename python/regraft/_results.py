@@ -146,7 +146,9 @@ class CircuitStatus:
     """How one circuit of a job stands."""
 
     name: str
-    state: Literal["unsent", "waiting", "running", "final", "stale", "failed", "imported"]
+    state: Literal[
+        "unsent", "waiting", "running", "final", "stale", "postponed", "failed", "imported"
+    ]
     owner: str | None
     """The node that sees it through."""
     two_qubit_before: int | None

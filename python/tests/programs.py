@@ -53,8 +53,10 @@ class _ReturnError(_JumpError):
 class Run:
     """One run of `text` from `state`, on the branch that `seed` draws."""
 
-    def __init__(self, text: str, state: Statevector, seed: int) -> None:
+    def __init__(self, text: str, state: Statevector, seed: int, *, resets: bool = False) -> None:
+        """If it `resets`, the mark of a reset leaves its qubit 0."""
         self.state, self._seed = state, seed
+        self._reset = np.diag([1, not resets]) @ _MARKS[2].data
         self.pairs: list[tuple[str, int, int]] = []
         """Each two-qubit gate that has run, but for those that are defined by others."""
         self._gates: dict[str, Any] = {}
@@ -83,7 +85,8 @@ class Run:
                 angles = [self._value(it, scope) for it in node.arguments]
                 self._gate(node.name.name, angles, [self._value(it, scope) for it in node.qubits])
             case "QuantumReset":
-                self.state = self.state.evolve(_MARKS[2], [self._value(node.qubits, scope)])
+                self.state = self.state.evolve(self._reset, [self._value(node.qubits, scope)])
+                self.state /= np.linalg.norm(self.state.data)
             case "QuantumMeasurementStatement":
                 bits, at = node.target.name.name, self._value(node.target.indices[0][0], scope)
                 self._writes[bit := f"{bits}{at}"] += 1

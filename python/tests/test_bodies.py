@@ -141,3 +141,34 @@ def test_results_run_as_their_inputs_do(
         assert circuit["layout"] or counts[1] <= counts[0]
     assert len(results) == 4
     assert any(re.search("^// regraft_body", it, re.MULTILINE) for it in results)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_no_known_value_enters_or_leaves_a_body(
+    seed: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    dice = random.Random(seed)
+    for number in range(3):
+        write(f"in/{number}.qasm", [*Author(dice, is_routed=False, is_movable=False).program()])
+    start = [*HEAD, "cx q[0],q[1]; c[0] = measure q[3]; c[1] = measure q[3];"]
+    traps = [
+        "for int i in [0:2] { cx q[0],q[3]; h q[0]; }",
+        "if (c[0]) { reset q[2]; cx q[2],q[3]; } else { cx q[2],q[3]; } cx q[2],q[3];",
+        "if (c[1]) { cx q[2],q[3]; h q[1]; barrier q[1]; } cx q[1],q[3];",
+        "reset q[2]; for int i in [0:1] { cx q[2],q[3]; reset q[2]; if (c[0]) break; h q[2]; }",
+        "def g(qubit a, qubit b) { cx a,b; h a; } g(q[3], q[0]); cx q[0],q[2];",
+    ]
+    for number, trap in enumerate(traps):
+        write(f"in/trap{number}.qasm", [*start, trap])
+    run("optimize in --out out --tries 5k --syndromes free --zero 0-1,resets")
+    run("verify in out --zero 0-1,resets")
+
+    state = random_statevector(4, seed=1).tensor(Statevector.from_label("00"))
+    for circuit in reported("out"):
+        source, result = (Path(it, circuit["name"]).read_text() for it in ("in", "out"))
+        print(source, result, sep="\n")
+        for branch in range(4):
+            before, after = (Run(it, state, branch, resets=True) for it in (source, result))
+            assert after.state.equiv(before.state)
+        assert "trap" not in circuit["name"] or "cx q[0],q[1];" not in result

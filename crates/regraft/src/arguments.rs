@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use regraft_circuit::Angle;
-use regraft_client::{CouplingChoice, LayoutChoice};
+use regraft_client::{CouplingChoice, LayoutChoice, bytes_of};
 use regraft_qasm::{Basis, Program, read_qasm_with_phase};
 use regraft_rules::Library;
 
@@ -23,14 +23,9 @@ pub fn parse_count(text: &str) -> Result<usize, &'static str> {
     count.ok_or("expected a whole number, which may end in k or M")
 }
 
-/// A file's bytes. The error names it.
-pub fn read_file(path: &Path) -> anyhow::Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-}
-
 /// A lowered file, and the phase `p` for which `file = exp(i * p) * circuit`.
 pub fn read_program(path: &Path, library: &Library) -> anyhow::Result<(Program, Angle)> {
-    lower(path, &read_file(path)?, library.gate_set())
+    lower(path, &bytes_of(path)?, library.gate_set())
 }
 
 /// As [`read_program`], for the `text` of `path` and one gate set.

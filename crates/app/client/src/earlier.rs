@@ -8,7 +8,7 @@ use regraft_check::{
     Checker, Layout, LayoutTerms, Lowered, ProofError, Summary, Verified, edition_for, ids_of,
     judge, lowering_for, placed_by, proofs_in, reduced_by, unlisted_qubits,
 };
-use regraft_circuit::{Angle, Circuit, Cost, FileBytes, Gates, SlicedCircuit};
+use regraft_circuit::{Angle, Circuit, Cost, Gates, SlicedCircuit};
 use regraft_diff::root_id;
 use regraft_files::Staged;
 use regraft_owner::huge::MAX_WHOLE_GATES;
@@ -20,6 +20,7 @@ use regraft_report::Counts;
 use regraft_rules::Library;
 use regraft_runtime::collections::HashMap;
 
+use crate::bytes_of;
 use crate::in_the_way::head;
 use crate::seal::{self, Seal};
 use crate::source::Source;
@@ -48,12 +49,6 @@ pub(crate) enum Earlier {
 
 /// A circuit of any size, with all else that its file holds.
 type Sliced = Program<SlicedCircuit>;
-
-/// The bytes of the file at `path`, of which few are in memory if they are many.
-pub(crate) fn bytes_of(path: &Path) -> anyhow::Result<FileBytes> {
-    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
-    bytes.with_context(|| format!("cannot read {}", path.display()))
-}
 
 /// A `text` of any size in these `gates`, and its phase. It has bodies only if `original` has.
 pub(crate) fn read_program(
@@ -441,6 +436,7 @@ fn lowered(original: &Original, lowering: &Library) -> anyhow::Result<Sliced> {
     let path = path.filter(|path| path.is_file());
     let path = path.context("its proof starts from other gates, and the input is not at hand")?;
     let text = bytes_of(path)?;
+    let text = (program.frame.kept_gates().imposed_on(&text)?).unwrap_or(text);
     let read = |gates| read_program(&text, gates, original).map(|it| it.0);
     let is_same = read(own.gate_set()).is_ok_and(|it| {
         program.frame.matches(&it.frame) && root_id(&it.circuit, own.id()) == original.root_id()

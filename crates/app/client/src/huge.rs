@@ -18,9 +18,9 @@ use regraft_runtime::task::{block_in_place, spawn_blocking};
 use regraft_runtime::time::Instant;
 use tokio::time::timeout;
 
+use crate::bytes_of;
 use crate::deadline::{GLANCE, GRACE, Task};
 use crate::destination::Destination;
-use crate::earlier::bytes_of;
 use crate::inputs::InputFile;
 use crate::optimize::run_batch;
 use crate::outcome::{Finished, Outcome};
@@ -70,7 +70,7 @@ pub(crate) async fn take_huge(inputs: &mut Vec<InputFile>, session: &Session) ->
 
 fn guess_gates(input: &InputFile) -> Option<u64> {
     let (mut count, mut sample) = (GateCount::default(), Vec::new());
-    let file = fs::File::open(&input.path).ok()?;
+    let file = input.open().ok()?;
     file.take(SAMPLE_BYTES).read_to_end(&mut sample).ok()?;
     count.scan(&sample);
     let samples = (input.bytes() as f64 / sample.len() as f64).max(1.0);

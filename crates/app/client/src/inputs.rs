@@ -1,5 +1,6 @@
 //! Finds a job's input files, refuses a job that would write over any, and reads them.
 
+pub(crate) mod compressed;
 mod listing;
 mod pipe;
 
@@ -18,6 +19,7 @@ use regraft_rules::Library;
 use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::task::spawn_blocking;
 
+use self::compressed::{MAX_TEXT_BYTES, is_compressed};
 pub use self::listing::files_under;
 use self::pipe::Pipe;
 use crate::manifest::{Manifests, Overrides};
@@ -28,7 +30,7 @@ pub(crate) struct InputFile {
     pub path: PathBuf,
     /// The path of its result within the output folder.
     pub name: String,
-    /// A guess from the file's size.
+    /// A guess from the length of its text.
     pub gates: u64,
     /// What a manifest says of it.
     pub overrides: Overrides,
@@ -131,7 +133,7 @@ pub(crate) fn attached_libraries(inputs: &[InputFile], recipe: &Recipe) -> Vec<A
 }
 
 impl InputFile {
-    /// For a file of so many `bytes`.
+    /// For a text of so many `bytes`.
     pub fn new(path: PathBuf, name: String, bytes: u64) -> Self {
         let gates = bytes / BYTES_PER_GATE;
         Self {
@@ -153,7 +155,7 @@ impl InputFile {
         self.name.strip_suffix(".qasm").unwrap_or(&self.name)
     }
 
-    /// About the file's size.
+    /// About the length of its text.
     pub fn bytes(&self) -> u64 {
         self.gates * BYTES_PER_GATE
     }
@@ -170,10 +172,15 @@ impl InputFile {
 
     /// It may stall.
     pub fn open(&self) -> io::Result<Box<dyn Read + Send>> {
-        Ok(match &self.pipe {
-            Some(pipe) => Box::new(pipe.reader()),
-            None => Box::new(fs::File::open(&self.path)?),
-        })
+        match &self.pipe {
+            Some(pipe) => Ok(Box::new(pipe.reader())),
+            None if self.is_known_to_be_too_long() => Err(compressed::too_long()),
+            None => compressed::open(&self.path),
+        }
+    }
+
+    fn is_known_to_be_too_long(&self) -> bool {
+        is_compressed(&self.path) && self.bytes() > MAX_TEXT_BYTES
     }
 
     /// Itself, with the gates that its size suggests. A kept pipe is read to its end for that.
@@ -190,13 +197,15 @@ impl InputFile {
 
     /// The part of reading that may stall.
     pub fn text(&self) -> anyhow::Result<Vec<u8>> {
-        let Some(pipe) = &self.pipe else {
-            return files::read(&self.path).with_context(|| self.unreadable());
-        };
         let read = || {
-            let mut text = Vec::new();
-            text.try_reserve_exact(pipe.drain()? as usize)?;
-            pipe.reader().read_to_end(&mut text).map(|_| text)
+            let bytes = match &self.pipe {
+                Some(pipe) => pipe.drain()?,
+                None if is_compressed(&self.path) => self.bytes() + BYTES_PER_GATE,
+                None => return files::read(&self.path),
+            };
+            let (mut reader, mut text) = (self.open()?, Vec::new());
+            text.try_reserve_exact(bytes as usize)?;
+            reader.read_to_end(&mut text).map(|_| text)
         };
         read().with_context(|| self.unreadable())
     }

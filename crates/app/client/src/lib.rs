@@ -17,6 +17,7 @@ mod optimize;
 mod options;
 mod outcome;
 mod own_reports;
+mod planner;
 mod publishing;
 mod readers;
 pub mod remote;
@@ -43,6 +44,7 @@ mod timed;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types)]
 mod timetable;
 
+pub use inputs::compressed::{bytes_of, text_bytes};
 pub use inputs::{files_under, result_names};
 pub use journal::Salvage;
 pub use optimize::{link_folders, optimize};

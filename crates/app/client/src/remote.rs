@@ -22,7 +22,6 @@ mod groups;
 mod inquest;
 mod optimize;
 mod report;
-mod schedule;
 mod status;
 mod submit;
 mod survey;

@@ -29,6 +29,7 @@ mod job;
 mod node;
 mod placement;
 mod planner;
+mod progress;
 mod state;
 mod tables;
 mod views;
@@ -49,7 +50,8 @@ pub use job::{
 };
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;
-pub use planner::{Heartbeat, Planner, wanted_voters, wanted_voters_avoiding};
+pub use planner::{Heartbeat, Planner, Progress, wanted_voters, wanted_voters_avoiding};
+pub use progress::{Hindrances, Holdup, Stall};
 pub use state::State;
 pub use tables::Settings;
 pub use views::{Brief, JobNews, JobSummary, Seated, Seating};

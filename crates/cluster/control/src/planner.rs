@@ -1,6 +1,7 @@
 //! Decides what the cluster does by itself. It runs on the leader, and forgets all when that changes.
 
 mod owners;
+mod progress;
 mod repair;
 mod voters;
 
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::progress::Progress;
 pub use self::voters::{wanted_voters, wanted_voters_avoiding};
 use crate::command::{Command, Refusal};
 use crate::ids::{FolderId, NodeId};
@@ -66,6 +68,8 @@ pub struct Planner {
     spared: BTreeSet<NodeId>,
     /// The nodes behind slow links. They get a circuit only if no other has room.
     pub slow: BTreeSet<NodeId>,
+    /// What hinders the nodes, and holds circuits up.
+    pub progress: Progress,
 }
 
 impl Planner {
@@ -79,6 +83,7 @@ impl Planner {
             former_size: (0, now_ms),
             spared: BTreeSet::new(),
             slow: BTreeSet::new(),
+            progress: Progress::default(),
         }
     }
 
@@ -136,7 +141,9 @@ impl Planner {
         }
 
         let mut commands = self.marks(state, now_ms);
-        commands.extend(owners::plan(state, &state.index.running, self, now_ms));
+        let owners = owners::plan(state, &state.index.running, self, now_ms);
+        (self.progress).note(state, (owners.moved, owners.holdups), now_ms);
+        commands.extend(owners.commands);
         // Until then a node may be down in the state, and long since back.
         if self.has_listened(now_ms) {
             // One that is being drained is not expected back.
@@ -170,7 +177,7 @@ impl Planner {
     pub fn plan_first_owners(&self, state: &State, now_ms: u64) -> Vec<Command> {
         match state.index.unowned.is_empty() {
             true => Vec::new(),
-            false => owners::plan(state, &state.index.unowned, self, now_ms),
+            false => owners::plan(state, &state.index.unowned, self, now_ms).commands,
         }
     }
 

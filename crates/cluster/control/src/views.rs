@@ -1,5 +1,7 @@
 //! What clients and owners read of control.
 
+use std::collections::BTreeMap;
+
 use regraft_store::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +9,7 @@ use crate::command::Refusal;
 use crate::group::{Kind, Stage};
 use crate::ids::{CircuitId, JobKey, Version};
 use crate::job::{Circuit, Ending, Submission};
+use crate::progress::Holdup;
 use crate::state::State;
 
 /// The node in one seat, with all that it takes to reach it.
@@ -101,6 +104,10 @@ pub struct JobSummary {
     pub threads: u64,
     /// Those of the whole cluster.
     pub cluster_threads: u64,
+    /// The places of the circuits that do not go on, each with why. The leader [adds](crate::Progress::explain) them.
+    pub holdups: BTreeMap<u32, Holdup>,
+    /// Whether its time is over, and only those are left. They finish once their causes are gone.
+    pub is_postponed: bool,
 }
 
 /// What has changed in a job.
@@ -210,6 +217,8 @@ impl State {
             two_qubit,
             threads,
             cluster_threads: self.threads(),
+            holdups: BTreeMap::new(),
+            is_postponed: false,
         })
     }
 

@@ -87,7 +87,12 @@ impl Leader<'_> {
             Request::Jobs => {
                 let threads = self.term.threads();
                 let list = |state: &State| {
-                    let summary = |key| state.summary(key, threads.get(&key).copied().unwrap_or(0));
+                    let summary = |key| {
+                        let mut job =
+                            state.summary(key, threads.get(&key).copied().unwrap_or(0))?;
+                        self.term.explain(state, &mut job);
+                        Ok::<_, Refusal>(job)
+                    };
                     Result::from_iter(state.jobs().keys().copied().map(summary))
                 };
                 Answer::Jobs(self.read_jobs(list).await??)
@@ -243,10 +248,12 @@ impl Leader<'_> {
         )
         .await;
         let threads = self.term.threads().get(&job).copied().unwrap_or(0);
-        let news = self
-            .read_jobs(|state| state.news(job, threads, since))
-            .await??;
-        Ok(Answer::News(news.into()))
+        let news = |state: &State| {
+            let mut news = state.news(job, threads, since)?;
+            self.term.explain(state, &mut news.summary);
+            Ok::<_, Refusal>(news)
+        };
+        Ok(Answer::News(self.read_jobs(news).await??.into()))
     }
 
     async fn overview(&self) -> Result<Overview, Error> {

@@ -237,8 +237,9 @@ impl Batch {
                 Work::Place(groups) => {
                     let placer = placer.get_or_insert_with(|| {
                         let planner = term.planner.lock();
-                        (planner.placer(state))
-                            .doubting(|node| term.doubts(node) || planner.slow.contains(&node))
+                        let is_slow =
+                            |it| planner.slow.contains(&it) || planner.progress.is_stalled(it);
+                        (planner.placer(state)).doubting(|node| term.doubts(node) || is_slow(node))
                     });
                     let place = |group: NewGroup| match state.group(group.id) {
                         // A retry must not be refused for the room that it has taken itself.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_consensus::{Follower, Peer, Stamp};
 use regraft_control::{
-    Assignment, Brief, CircuitId, Command, Fate, Health, Heartbeat, Job, JobKey, JobNews,
-    JobSummary, NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal, Seating, Version,
+    Assignment, Brief, CircuitId, Command, Fate, Health, Heartbeat, Hindrances, Job, JobKey,
+    JobNews, JobSummary, NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal, Seating,
+    Version,
 };
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
@@ -22,11 +23,13 @@ pub enum Recency {
     Confirmed,
 }
 
-/// What a node's workers are doing.
+/// What a node's workers are doing, and what hinders it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Activity {
     /// How many have a tile of each job.
     pub threads: Vec<(JobKey, u32)>,
+    /// What it has tried in vain.
+    pub hindrances: Hindrances,
 }
 
 /// A heartbeat, which asks for orders.

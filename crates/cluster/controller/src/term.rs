@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use regraft_control::{Board, ClusterEpoch, JobKey, NodeId, Planner, State, Version};
+use regraft_control::{Board, ClusterEpoch, JobKey, JobSummary, NodeId, Planner, State, Version};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::SAVED_COPIES;
@@ -69,7 +69,9 @@ impl Term {
         *self.pace.lock()
     }
 
-    pub fn note_activity(&self, node: NodeId, activity: Activity) {
+    pub fn note_activity(&self, node: NodeId, mut activity: Activity) {
+        let (hindrances, now_ms) = (std::mem::take(&mut activity.hindrances), self.now_ms());
+        (self.planner.lock().progress).hear(node, hindrances, now_ms);
         self.activity
             .lock()
             .insert(node, (Instant::now() + self.pace().doubt_after(), activity));
@@ -119,6 +121,12 @@ impl Term {
             *threads.entry(job).or_default() += u64::from(count);
         }
         threads
+    }
+
+    /// Adds what holds a job up to its `summary`.
+    pub fn explain(&self, state: &State, summary: &mut JobSummary) {
+        let now_ms = self.now_ms();
+        (self.planner.lock().progress).explain(state, summary, now_ms);
     }
 
     /// Ends when `node` has been [woken](Term::wake) by something that it lacks `since`.

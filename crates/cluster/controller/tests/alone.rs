@@ -51,6 +51,7 @@ async fn a_heartbeat_waits_for_news_and_an_upload_has_its_owner_at_once() {
     let mut beat = async || {
         let activity = Activity {
             threads: vec![(job, 2)],
+            ..Activity::default()
         };
         member
             .next_orders(false, activity, Recency::Usual)

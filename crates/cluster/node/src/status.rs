@@ -41,15 +41,18 @@ pub struct NodeStatus {
     pub stopped: BTreeMap<GroupId, String>,
     /// Why its disk can take nothing more, if it is to store anything.
     pub disk_fault: Option<String>,
+    /// What it has tried for some seconds, in vain.
+    pub hindrances: regraft_control::Hindrances,
     /// What its [`Service`](crate::Service) adds.
     pub readings: Vec<Reading>,
 }
 
 impl NodeStatus {
-    /// Whether the node has had orders, and all of its replicas run and have caught up.
+    /// Whether the node has had orders and has not stalled, and all of its replicas run and have caught up.
     pub fn is_ready(&self) -> bool {
         self.joined
             && self.control.obstacle.is_none()
+            && self.hindrances.stall.is_none()
             && self.stopped.is_empty()
             && self.groups.iter().all(GroupStatus::is_caught_up)
     }

@@ -232,6 +232,8 @@ impl Dialect {
             "sxdg" => "vi",
             "p" | "u1" => "phaseshift",
             "cx" => "cnot",
+            "ccx" => "ccnot",
+            "ccz" => "ctrl @ ctrl @ z",
             "ch" => "ctrl @ h",
             "cp" | "cu1" => "cphaseshift",
             "rxx" => "xx",

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::bodies::Bodies;
 pub(crate) use self::undefined::Undefined;
 use crate::dialect::{Dialect, Preamble};
+use crate::kept_gates::KeptGates;
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
 use crate::split::Split;
@@ -109,6 +110,7 @@ pub(crate) struct Manner {
     pub annotations: Vec<(String, String)>,
     pub split: Split,
     pub own_names: OwnNames,
+    pub kept_gates: KeptGates,
 }
 
 /// A file's own gate that has made way for the included gate of its name.
@@ -185,6 +187,11 @@ impl Frame {
             self.holding(Holds::Qubits).chain(self.holding(Holds::Bits)),
             wire,
         )
+    }
+
+    /// The gates that the file has been read to keep whole.
+    pub fn kept_gates(&self) -> KeptGates {
+        self.manner.kept_gates
     }
 
     /// The gates of the file before lowering.

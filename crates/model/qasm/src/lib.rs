@@ -31,6 +31,7 @@ mod fences;
 mod formals;
 mod frame;
 mod integers;
+mod kept_gates;
 mod keywords;
 mod ladders;
 mod lexer;
@@ -76,6 +77,7 @@ pub use expression::read_angle;
 pub use frame::devices::OffMap;
 pub use frame::passages::Passage;
 pub use frame::{Frame, Program, WrittenCounts};
+pub use kept_gates::{CannotBeKept, KeptGates};
 pub use native_calls::NativeCalls;
 pub use read::slices::{SlicedFile, read_sliced, read_sliced_as_in, read_sliced_input};
 pub use read::{

@@ -127,6 +127,9 @@ impl Template {
         arguments: &[Real],
         wires: &[u32],
     ) -> Result<(), LowerError> {
+        if self.kept_gates.has(gate) {
+            return self.keep(gate, arguments, wires);
+        }
         if gate_set.gives_outline && mark(gate, wires, gate_set, &mut self.gates) {
             return Ok(());
         }
@@ -205,7 +208,8 @@ impl Modified<'_> {
             return self.unwrap(modifier, target, template, gate_set);
         }
         // An inverse runs the same pairs the same way round.
-        if controls == 0 && (!self.is_inverted || gate_set.gives_outline) {
+        let is_as_its_inverse = gate_set.gives_outline || template.kept_gates.has(gate);
+        if controls == 0 && (!self.is_inverted || is_as_its_inverse) {
             return template.expand(gate_set, gate, self.arguments, self.wires);
         }
         if gate_set.gives_outline && is_like_a_swap(gate) {

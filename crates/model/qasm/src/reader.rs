@@ -30,6 +30,7 @@ use crate::basis::Basis;
 use crate::definition::Definition;
 use crate::dialect::Dialect;
 use crate::integers::Integers;
+use crate::kept_gates::KeptGates;
 use crate::limits::{MAX_CALLS_IN_FILE, MAX_CALLS_IN_SLICED_FILE};
 use crate::namespace::Namespace;
 use crate::registers::Registers;
@@ -196,6 +197,14 @@ impl<'a> Reader<'a> {
     #[inline]
     fn may_be_for_braket(&self) -> bool {
         self.dialect == Dialect::Braket || !self.has_include && self.scope.has_used_only_brakets()
+    }
+
+    fn keep_gates(&mut self, gates: KeptGates) {
+        (self.recent.iter_mut()).for_each(|recent| recent.template.kept_gates = gates);
+    }
+
+    fn kept_gates(&self) -> KeptGates {
+        self.recent[0].template.kept_gates
     }
 
     fn limit_long_angles(&mut self, bytes: usize) {

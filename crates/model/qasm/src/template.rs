@@ -7,6 +7,7 @@ use regraft_circuit::{Angle, Gate, Kind, NO_WIRE, Op};
 use crate::basis::Basis;
 use crate::definition::Call;
 use crate::dialect::Dialect;
+use crate::kept_gates::KeptGates;
 use crate::limits::{MAX_CALLS_IN_GATE, MAX_PHASES};
 
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +48,7 @@ pub(crate) struct Template {
     pub dialect: Dialect,
     /// Whether a call such as `rzz` also stands as a fence before and after its gates.
     pub marks_natives: bool,
+    pub kept_gates: KeptGates,
 }
 
 /// Checks that the text of an angle which lowering has made can be read.
@@ -72,6 +74,7 @@ impl Template {
             phase: tracks_phase.then(Real::default),
             dialect: Dialect::Standard,
             marks_natives: false,
+            kept_gates: KeptGates::default(),
         }
     }
 

@@ -26,6 +26,7 @@ use crate::basis::Basis;
 use crate::body::KEEPING_MARK;
 use crate::dialect::{Dialect, Preamble, QIBO_SIGNATURE};
 use crate::frame::Frame;
+use crate::kept_gates;
 use crate::registers::{Form, Holds, Register};
 use crate::version::Version;
 use crate::words::is_remark;
@@ -185,6 +186,9 @@ impl Writer<'_> {
             writeln!(self.text, "{KEEPING_MARK}")?;
         }
         let manner = &self.frame.manner;
+        if !manner.kept_gates.is_empty() {
+            writeln!(self.text, "{} {}", kept_gates::MARK, manner.kept_gates)?;
+        }
         let idle = IdleCalls::new(self.frame, circuit);
         let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
         // Of a preamble's `rz` and a kept `rz_custom`, the first to be read gets the latter name.

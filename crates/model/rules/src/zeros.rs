@@ -153,7 +153,6 @@ mod tests {
         }
     }
 
-    /// So a step keeps a circuit on its pairs, in their directions, and within its depth.
     /// The most of these `gates` on a path from the wire `start` to each wire, if there is one.
     fn longest_paths(gates: &[[u32; 2]], start: usize) -> [Option<u32>; 3] {
         let mut lengths = [None; 3];
@@ -165,6 +164,7 @@ mod tests {
         lengths
     }
 
+    /// So a step keeps a circuit on its pairs, in their directions, and within its depth.
     #[test]
     fn no_rule_adds_a_pair_a_direction_a_layer_or_a_t_gate() {
         let library = Library::named("rz-rx-rzz").unwrap().with_lemmas();

@@ -116,11 +116,18 @@ impl Sweep {
             || (self.leased_gates + wanted.min(total)) * 100 <= total * MAX_LEASED_PERCENT
     }
 
-    /// Leases up to `wanted` of the graph's `total` gates. Fences and placeholders do not count.
-    pub fn lease(&mut self, graph: &Graph, wanted: usize, total: usize) -> Cut {
+    /// How many of the graph's `total` gates no open lease holds.
+    pub fn free_gates(&self, total: usize) -> usize {
+        total.saturating_sub(self.leased_gates)
+    }
+
+    /// Leases up to `wanted` of the graph's `total` gates. Fences and placeholders do not count. A tile that
+    /// `keeps_apart` avoids open leases even if they leave no room.
+    pub fn lease(&mut self, graph: &Graph, wanted: usize, total: usize, keeps_apart: bool) -> Cut {
         let wanted = wanted.max(1).min(total);
         // In the first lap, all that lies ahead is free.
-        let crowded = !self.has_room(wanted, total) && (self.has_lapped || wanted == total);
+        let is_behind_leases = self.has_lapped && !keeps_apart;
+        let crowded = !self.has_room(wanted, total) && (is_behind_leases || wanted == total);
         self.passes_left =
             (self.passes_left + (PASSES_FOR_EACH_GATE * wanted) as isize).min(total as isize);
         let unserved = self.unserved.pop();

@@ -1,7 +1,7 @@
 //! How much of a worker's time one stage may take: a share of it on trust, and more as it gains.
 //!
 //! With time to spare no stage comes near either limit. In a hurry, the time of a stage that gains
-//! slowly goes to the other stages and to the other tiles. See `journal/stage-budgets.md`.
+//! slowly goes to the other stages and to the other tiles. See `journal/stage-budgets.md` and `journal/sprints.md`.
 
 use regraft_circuit::Cost;
 
@@ -22,12 +22,18 @@ const EARNED_PART: u64 = 6;
 const QUICK_TRIES_A_CNOT: u64 = 50;
 /// So many other gates count as one CNOT. Stages that respell a circuit remove only those.
 const GATES_A_CNOT: i64 = 4;
+/// In a sprint, a stage that pays at once has one try on trust for so many gates.
+const SPRINT_GATES_A_TRY: u64 = 8;
+/// It earns so many for each CNOT, and for each gate of any kind, which later stages are then spared.
+const SPRINT_EARNINGS: [i64; 2] = [30, 4];
 
 /// The account of one stage in one tile.
 pub(super) struct Allowance {
     trusted: u64,
     tries_a_cnot: u64,
     most_earned: u64,
+    /// Whether it earns only at the rates of a sprint.
+    is_strict: bool,
     /// The tile's cost when the stage began, and the least since.
     began: Cost,
     least: i64,
@@ -46,9 +52,19 @@ impl Allowance {
                 .max(LEAST_TRIES),
             tries_a_cnot: (for_each_cnot.saturating_mul(LAST_CNOT_FACTOR)).max(LEAST_TRIES_A_CNOT),
             most_earned: if is_late { tries } else { tries / EARNED_PART },
+            is_strict: false,
             began: cost,
             least: cost.two_qubit,
             spent: 0,
+        }
+    }
+
+    /// For a stage that pays at once, in a tile that has no time for slow gains. Its first gates are a sample.
+    pub fn in_sprint(cost: Cost) -> Self {
+        Self {
+            trusted: cost.gates as u64 / SPRINT_GATES_A_TRY,
+            is_strict: true,
+            ..Self::new(cost, None, false)
         }
     }
 
@@ -66,7 +82,11 @@ impl Allowance {
         let cnots = gain.two_qubit + (gain.gates - gain.two_qubit).max(0) / GATES_A_CNOT;
         let cnots = cnots.max(0) as u64;
         let earned = (self.tries_a_cnot.saturating_mul(cnots)).min(self.most_earned);
-        let earned = earned.max(QUICK_TRIES_A_CNOT * cnots);
+        let earned = match self.is_strict {
+            true => (SPRINT_EARNINGS[0] * gain.two_qubit + SPRINT_EARNINGS[1] * gain.gates).max(0)
+                as u64,
+            false => earned.max(QUICK_TRIES_A_CNOT * cnots),
+        };
         cost.two_qubit > self.least || self.spent <= self.trusted.saturating_add(earned)
     }
 }

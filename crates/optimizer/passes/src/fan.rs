@@ -159,6 +159,10 @@ pub(super) fn at_leads(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
 }
 
 impl Stage for Fans {
+    fn pays_at_once(&self) -> bool {
+        true
+    }
+
     fn gates(
         &self,
         rules: &PassRules,

@@ -101,6 +101,8 @@ const STAGES: &[(&str, Start)] = &[
 /// A pass is in a hurry if its tile has fewer tries than this for each gate, which the slow stages
 /// after [`give_way`] could take alone.
 const HURRIED_TRIES_A_GATE: u64 = 24;
+/// With fewer than this it is a *sprint*, in which not even the quick stages can all come to their ends.
+const SPRINT_TRIES_A_GATE: u64 = 9;
 /// A pass that removes one part in this many is taken for a tile's first.
 const FRESH_PART: i64 = 20;
 
@@ -198,7 +200,13 @@ impl FirstPass {
         };
         let is_late =
             self.notes.is_late || next.as_ref().is_some_and(|stage| stage.is_unrivalled());
-        let allowance = Allowance::new(draft.cost, self.notes.time, is_late);
+        // A tile that has lost most of its gates has time for the rest.
+        let gates = (self.notes.began).map_or(0, |it| it.gates.min(2 * draft.cost.gates)) as u64;
+        let is_sprint = (self.notes.time).is_some_and(|time| time < SPRINT_TRIES_A_GATE * gates);
+        let allowance = match is_sprint && next.as_ref().is_some_and(|it| it.pays_at_once()) {
+            true => Allowance::in_sprint(draft.cost),
+            false => Allowance::new(draft.cost, self.notes.time, is_late),
+        };
         match next.filter(|stage| allowance.covers(stage.outlay())) {
             Some(stage) => {
                 self.waiting = stage.gates(rules, draft, &mut || self.order.last_first(draft));

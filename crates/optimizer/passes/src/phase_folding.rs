@@ -40,6 +40,10 @@ pub(super) fn start(at: &mut Setting<'_>) -> Option<Box<dyn Stage>> {
 }
 
 impl Stage for PhaseFolding {
+    fn pays_at_once(&self) -> bool {
+        true
+    }
+
     fn take(
         &mut self,
         rules: &PassRules,

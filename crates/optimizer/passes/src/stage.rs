@@ -24,6 +24,11 @@ pub(crate) trait Stage: Send {
         false
     }
 
+    /// Whether it removes CNOTs from its first gates on if it does at all, and a later pass can do what it leaves.
+    fn pays_at_once(&self) -> bool {
+        false
+    }
+
     /// The gates to take, last first, given all of the tile's. Where a stage depends on their order,
     /// its wins must consume only gates before the one taken.
     fn gates(&self, _: &PassRules, _: &Draft, all: &mut dyn FnMut() -> Vec<Node>) -> Vec<Node> {

@@ -22,7 +22,7 @@ pub(crate) const LEAST_WORK_A_MOVE: u64 = 40;
 const HOT: [f32; 2] = [0.35, 1.3];
 const HEAT_A_DOUBLING: f32 = 0.09;
 /// It falls evenly towards this, and to zero in the last part of the work.
-const COLD: f32 = 0.3;
+const COLD: f32 = 0.5;
 const QUENCH: f32 = 0.08;
 /// In steps along two lines: a beam's unit of work, finding where changes start, and making an exchange.
 const STEPS_A_UNIT: u64 = 4;
@@ -68,6 +68,8 @@ pub(crate) struct Annealing {
     /// The first temperature, and the steps at which it has cooled.
     hot: f32,
     steps: u64,
+    /// The share of that cooling which one step takes.
+    cooling: f32,
     /// The qubit whose line is next.
     turn: usize,
     stretches: [Vec<Event>; 2],
@@ -89,6 +91,7 @@ impl Annealing {
             },
             hot: (HOT[0] + HEAT_A_DOUBLING * doublings).clamp(HOT[0], HOT[1]),
             steps,
+            cooling: 1.0 / steps.max(1) as f32,
             turn: 0,
             stretches: Default::default(),
         }
@@ -99,14 +102,28 @@ impl Annealing {
         self.chance.steps / STEPS_A_UNIT
     }
 
+    /// Goes through what is left of its cooling in at most so much `work`.
+    pub fn hurry(&mut self, work: u64) {
+        let most = work.saturating_mul(STEPS_A_UNIT);
+        if self.steps.saturating_sub(self.chance.steps) > most {
+            self.cooling = self.left() / most.max(1) as f32;
+            self.steps = self.chance.steps + most;
+        }
+    }
+
+    /// The share of its cooling that is still to come.
+    fn left(&self) -> f32 {
+        self.cooling * self.steps.saturating_sub(self.chance.steps) as f32
+    }
+
     /// Tries changes all along one qubit's line. Once it has cooled it returns the moves, which may
     /// be dearer than those it was given.
     pub fn advance(&mut self) -> Option<Vec<Move>> {
         if self.chance.steps >= self.steps {
             return Some(self.lines.moves(&self.device));
         }
-        let left = 1.0 - self.chance.steps as f32 / self.steps as f32;
-        self.chance.temperature = (COLD + (self.hot - COLD) * left).min(COLD * left / QUENCH);
+        let (left, cold) = (self.left(), COLD.min(self.hot));
+        self.chance.temperature = (cold + (self.hot - cold) * left).min(cold * left / QUENCH);
         self.turn = (self.turn + 1) % self.lines.of.len();
         let (qubit, mut place) = (self.turn as Qubit, 1);
         while place < self.lines.line(qubit).len() {

@@ -80,6 +80,9 @@ pub struct Beam {
 }
 
 impl Beam {
+    /// Four times the width saves about 3% of the CNOTs up to here, and less beyond.
+    pub const MAX_WIDTH: u64 = 2048;
+
     /// A search that keeps `width` routings. Its time is in proportion to that.
     pub fn new(device: Arc<Device>, task: Arc<Task>, width: usize, seed: u64) -> Self {
         let words = State::words(device.sites(), task.interactions.len());

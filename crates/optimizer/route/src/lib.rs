@@ -2,8 +2,8 @@
 //!
 //! [`Unrouted`] takes the swaps out of a circuit. A [`Task`] lists the two-qubit interactions that
 //! are left, and which of them commute. A [`Beam`] searches for the cheapest [`Route`] through them
-//! that leaves every qubit where the circuit did. A [`Refinement`] goes on from there. Nothing here
-//! proves anything.
+//! that leaves every qubit where the circuit did. A [`Refinement`] goes on from there, and a
+//! [`Rerouting`] chooses between the two. Nothing here proves anything.
 
 mod annealing;
 mod beam;
@@ -11,6 +11,7 @@ mod device;
 mod neighbourhood;
 mod placement;
 mod refine;
+mod rerouting;
 mod task;
 mod tokens;
 mod unroute;
@@ -21,6 +22,7 @@ pub use beam::Beam;
 pub use device::Device;
 pub use placement::{Legs, Terms, Trip, anneal, embed};
 pub use refine::Refinement;
+pub use rerouting::Rerouting;
 pub use task::{Interaction, Task};
 pub use tokens::swaps_between;
 pub use unroute::{Piece, Unrouted};

@@ -14,8 +14,7 @@ use smallvec::SmallVec;
 use crate::annealing::{Annealing, LEAST_WORK_A_MOVE};
 use crate::neighbourhood::Neighbourhood;
 use crate::{
-    BRIDGE_COST, Beam, Device, Interaction, Move, Route, SWAP_COST, Site, Task, Unrouted,
-    merged_swap_cost,
+    BRIDGE_COST, Beam, Device, Interaction, Move, Route, SWAP_COST, Site, Task, merged_swap_cost,
 };
 
 /// The most sites of a neighbourhood, and its most interactions, lie in these ranges.
@@ -85,20 +84,6 @@ impl Refinement {
         }
     }
 
-    /// Starts from the route that was taken out of a circuit, whose `task` this is.
-    pub fn of_original(
-        device: Arc<Device>,
-        task: Arc<Task>,
-        original: &Unrouted,
-        seed: u64,
-    ) -> Option<Self> {
-        let route = Route {
-            moves: original.moves(&task, &device)?,
-            cnots: 0,
-        };
-        Some(Self::new(device, task, &route, true, seed))
-    }
-
     /// The route as it stands, which is no dearer than it was.
     pub fn route(&self) -> Route {
         Route {
@@ -118,6 +103,20 @@ impl Refinement {
         self.annealing = self
             .annealing(trial, long)
             .or_else(|| self.annealing(long, 0));
+    }
+
+    /// Gives it one annealing of so much [work](Beam::work), unless that is too little.
+    pub(crate) fn plan_to_anneal(&mut self, work: u64) {
+        self.annealing = self.annealing(work, 0);
+    }
+
+    pub(crate) fn is_annealing(&self) -> bool {
+        self.annealing.is_some()
+    }
+
+    /// Ends any annealing within so much more `work`.
+    pub(crate) fn hurry(&mut self, work: u64) {
+        (self.annealing.iter_mut()).for_each(|it| it.0.hurry(work));
     }
 
     /// Does a little more, and returns the [work](Beam::work) done.
@@ -250,6 +249,15 @@ impl Refinement {
             },
             numbers,
         ))
+    }
+}
+
+impl Route {
+    /// The one that makes these `moves`.
+    pub(crate) fn of(task: &Task, moves: Vec<Move>) -> Self {
+        let mut route = Self { moves, cnots: 0 };
+        route.cnots = task.cnots() + cost(task, &placed(task, &route));
+        route
     }
 }
 

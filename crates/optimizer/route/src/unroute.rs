@@ -2,7 +2,7 @@
 
 use regraft_circuit::{Circuit, Gate, Kind};
 
-use crate::{Device, Move, NONE, Site, Task, successors};
+use crate::{Device, Move, NONE, Route, Site, Task, successors};
 
 /// Some gates of a routed circuit that are taken at once, by the place of the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +86,9 @@ impl Unrouted {
         }
     }
 
-    /// The moves that the original made, as a way through the `task` of its circuit. `None` if it
-    /// breaks the device's map.
-    pub(crate) fn moves(&self, task: &Task, device: &Device) -> Option<Vec<Move>> {
+    /// The route that the original took through the `task` of its circuit. `None` if it breaks the
+    /// device's map.
+    pub fn route(&self, task: &Task, device: &Device) -> Option<Route> {
         let mut site_of = Vec::from_iter(0..self.goals.len() as Site);
         let (mut qubit_at, mut moves) = (site_of.clone(), Vec::new());
         let mut swaps = self.swaps.iter().peekable();
@@ -115,7 +115,7 @@ impl Unrouted {
             }
         }
         moves.extend(swaps.map(|&(_, [a, b])| Move::Swap(a, b)));
-        Some(moves)
+        Some(Route::of(task, moves))
     }
 
     /// A circuit of which nothing is taken out, and that the permutation `goals` follows.

@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Gate, Op};
 use regraft_qasm::Basis;
 use regraft_route::{
-    BRIDGE_COST, Beam, Device, Kinds, MERGED_SWAP_COST, Move, Refinement, Route, SWAP_COST, Site,
-    Task, Unrouted,
+    BRIDGE_COST, Beam, Device, Kinds, MERGED_SWAP_COST, Move, Refinement, Rerouting, Route,
+    SWAP_COST, Site, Task, Unrouted,
 };
 
 fn kinds() -> Kinds {
@@ -196,9 +196,9 @@ fn the_route_that_a_circuit_has_can_be_refined() {
     );
     let (device, unrouted) = (grid(5, 1), Unrouted::new(&routed, kinds().cnot));
     let task = Task::new(&unrouted.circuit, kinds(), unrouted.goals.clone());
-    let mut refinement =
-        Refinement::of_original(device.clone(), task.clone().into(), &unrouted, 1).unwrap();
-    assert_valid(&device, &task, &refinement.route());
+    let route = unrouted.route(&task, &device).unwrap();
+    assert_valid(&device, &task, &route);
+    let mut refinement = Refinement::new(device.clone(), task.clone().into(), &route, true, 1);
     (0..100).for_each(|_| _ = refinement.advance());
     assert_valid(&device, &task, &refinement.route());
     assert!(refinement.route().cnots < 12, "{:?}", refinement.route());
@@ -263,6 +263,68 @@ fn annealing_beats_neighbourhoods_alone_at_equal_work() {
         }
     }
     assert!(totals[1] < totals[0] * 97 / 100, "{totals:?}");
+}
+
+/// The result of a rerouting that is told to hurry once it has done some work, and all its work.
+fn rerouted(mut rerouting: Rerouting, hurries_at: u64) -> (Route, u64) {
+    let mut work = 0;
+    loop {
+        if work >= hurries_at {
+            rerouting.hurry(20_000);
+        }
+        work += rerouting.advance();
+        if let Some(route) = rerouting.result() {
+            return (route.clone(), work);
+        }
+    }
+}
+
+#[test]
+fn rerouting_anneals_where_gates_commute_and_widens_the_beam_where_they_do_not() {
+    const WORK: u64 = 3_000_000;
+    // What it leaves and takes, after what the widest beam that fits in that work leaves.
+    let race = |circuit: Circuit, columns, width| {
+        let (device, goals) = (grid(circuit.wires, columns), 0..circuit.wires as Site);
+        let task = Arc::new(Task::new(&circuit, kinds(), goals.collect()));
+        let narrow = (search(&device, &task, 1), 0.0);
+        let rerouting = Rerouting::new(device.clone(), task.clone(), narrow, WORK, 1);
+        let (route, work) = rerouted(rerouting, u64::MAX);
+        assert_valid(&device, &task, &route);
+        (search(&device, &task, width).cnots, route.cnots, work)
+    };
+    let rng = &mut SmallRng::seed_from_u64(1);
+    let (beam, left, work) = race(mostly_commuting(48, 200, 50, rng), 7, 400);
+    assert!(
+        left < beam * 95 / 100 && work > WORK * 9 / 10,
+        "{beam} {left} {work}"
+    );
+
+    // The CNOTs of Toffolis on a few qubits at a time.
+    let toffolis = (0..60).flat_map(|_| {
+        let mut qubits = Vec::from_iter(0..9);
+        qubits.shuffle(rng);
+        let [a, b, c] = [0, 1, 2].map(|at| qubits[at]);
+        [(b, c), (c, a), (a, b), (b, c), (c, a), (a, b)]
+    });
+    let (beam, left, work) = race(cnots(9, toffolis), 3, 100);
+    assert!(left <= beam && work < WORK * 8 / 10, "{beam} {left} {work}");
+}
+
+#[test]
+fn a_rerouting_that_is_hurried_ends_soon_with_a_valid_route_that_is_no_dearer() {
+    const WORK: u64 = 2_000_000;
+    let circuit = mostly_commuting(24, 100, 50, &mut SmallRng::seed_from_u64(2));
+    let (device, task) = (grid(24, 5), Task::new(&circuit, kinds(), (0..24).collect()));
+    let (given, task) = (search(&device, &task, 1), Arc::new(task));
+    for hurries_at in [0, WORK / 50, WORK / 20, WORK / 3] {
+        let rerouting = Rerouting::new(device.clone(), task.clone(), (given.clone(), 0.0), WORK, 1);
+        let (route, work) = rerouted(rerouting, hurries_at);
+        assert_valid(&device, &task, &route);
+        assert!(
+            route.cnots <= given.cnots && work < hurries_at + 30_000,
+            "{work}"
+        );
+    }
 }
 
 #[test]

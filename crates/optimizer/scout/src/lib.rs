@@ -12,6 +12,8 @@
 //! | Finding them under a coupling | `paths`, `answers` |
 //! | The circuit and its moves | `web`, `block`, `shuffle`, `permutation` |
 //! | Annealing | `trek`, `interlude` |
+//! | Annealing `cx`, `rz` and `rx` on a graph, as a trek's opening | `xor` |
+//! | Keeping the parts of a result that have not lost | `sifting` |
 //! | Annealing under a coupling, by moves of any reach | `sweep` |
 //! | Regions that repeat | `program`, `passage`, `periods`, `synthesis`, `instalments` |
 
@@ -30,14 +32,17 @@ mod question;
 mod region;
 mod renaming;
 mod shuffle;
+mod sifting;
 mod sweep;
 mod synthesis;
 mod tables;
 mod trek;
 mod web;
+mod xor;
 
 pub use instalments::Instalments;
 pub use periods::Periods;
 pub use region::{Neighbours, Part, Region, Stretch};
+pub use sifting::sifted;
 pub use sweep::Sweeps;
 pub use trek::{Course, Permuting, Scout, Trek};

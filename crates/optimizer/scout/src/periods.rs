@@ -30,6 +30,9 @@ const SHIFTING: f32 = 0.9;
 /// moves at most once while the ring's have so many.
 const ENTRY_LENGTH: f32 = 80.0;
 const LENGTH_A_SHIFT: f32 = 500.0;
+/// The share of its rotations that may come before some of the first half without being in it. Where calls on
+/// different graphs follow each other, each product repeats but the region does not.
+const MOST_DRAGGED: f32 = 0.15;
 /// The share of its rotations that a skeleton must host,
 const HOSTED: f32 = 0.9;
 /// and how many times as many entanglers as the region it may have.
@@ -116,7 +119,7 @@ fn trek(
     let cost = passage.cost();
     let mut course = Course::new((steps as u64).min(MOST_LENGTH * cost as u64), cost);
     (course.heat, course.permuting) = (heat * course.heat, permuting);
-    course.is_plain = neighbours.is_none();
+    (course.opening_heat, course.is_plain) = (heat, neighbours.is_none());
     Trek::over(passage, neighbours.clone(), course)
 }
 
@@ -169,6 +172,10 @@ impl Periods {
             (quota, gates)
         };
         let (half, start) = first(periods / 2);
+        // A product that does not repeat may come last, after all others.
+        let repeating =
+            (half.iter().zip(&all)).map(|(half, &all)| half * u32::from(all >= periods));
+        (program.share_dragged_by(&Vec::from_iter(repeating)) <= MOST_DRAGGED).then_some(())?;
         let entry = Passage::new(wires, Vec::new());
         let mut half = Some(half).filter(|_| hosts(&program, Shape::Half, &entry, &start));
         let ring = first(RING_PERIODS).1;

@@ -39,12 +39,43 @@ pub(crate) struct Hashes(Vec<[u64; 4]>);
 
 impl Hashes {
     pub fn new(wires: usize) -> Self {
-        let hash = |seed: u64| {
-            let mix = |it: u64| (it ^ it >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            mix(mix(mix(!seed)))
-        };
-        let axes = (0..wires as u64).map(|wire| [hash(2 * wire), hash(2 * wire + 1)]);
+        let axes = (0..wires as u64).map(|wire| [2 * wire, 2 * wire + 1].map(Self::of_seed));
         Self(axes.map(|[x, z]| [0, x, z, x ^ z]).collect())
+    }
+
+    /// The hash of a new factor.
+    pub fn of_seed(seed: u64) -> u64 {
+        let mix = |it: u64| (it ^ it >> 31).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mix(mix(mix(!seed)))
+    }
+
+    /// The products on a wire, whichever axis each has.
+    pub fn name(&self, wire: u32) -> [u64; 2] {
+        let mut all = self.0[wire as usize];
+        all.sort_unstable();
+        [all[1], all[2]]
+    }
+
+    /// The axis of a product on a wire.
+    pub fn axis_of(&self, wire: u32, product: u64) -> Option<Axis> {
+        (1..4).find(|&axis| self.0[wire as usize][usize::from(axis)] == product)
+    }
+
+    /// The product that a part keeps on each of its wires.
+    pub fn kept_by(&self, part: Part) -> [u64; 2] {
+        let product = |wire: u32, axis: Axis| self.0[wire as usize][usize::from(axis)];
+        match part {
+            Part::Entangler(wires, axes) => [0, 1].map(|side| product(wires[side], axes[side])),
+            Part::Rotation(wire, axis) => [product(wire, axis), 0],
+        }
+    }
+
+    /// Passes a part. A rotation leaves `mark` in the products that it does not keep.
+    pub fn follow_marking(&mut self, part: Part, mark: u64) {
+        match part {
+            Part::Entangler(wires, axes) => self.pass(wires, axes),
+            Part::Rotation(wire, axis) => self.multiply(wire as usize, axis.into(), mark),
+        }
     }
 
     pub fn wires(&self) -> usize {
@@ -64,9 +95,13 @@ impl Hashes {
         let ports = [0, 1].map(|side| (wires[side] as usize, usize::from(axes[side])));
         let kept = ports.map(|(wire, axis)| self.0[wire][axis]);
         for ((wire, axis), factor) in ports.into_iter().zip([kept[1], kept[0]]) {
-            self.0[wire][1..].iter_mut().for_each(|it| *it ^= factor);
-            self.0[wire][axis] ^= factor;
+            self.multiply(wire, axis, factor);
         }
+    }
+
+    fn multiply(&mut self, wire: usize, kept_axis: usize, factor: u64) {
+        self.0[wire][1..].iter_mut().for_each(|it| *it ^= factor);
+        self.0[wire][kept_axis] ^= factor;
     }
 }
 
@@ -175,6 +210,25 @@ impl Program {
             }
         }
         Some(())
+    }
+
+    /// The share of all rotations that are not in `quota`, but must come before some that are.
+    pub fn share_dragged_by(&self, quota: &[u32]) -> f32 {
+        let (mut left, mut dragged) = (Vec::from_iter(self.counts()), 0);
+        // For each class, whether its rotations from here back are needed, and whether its clashes know.
+        let mut states = vec![(false, false); self.classes.len()];
+        for class in self.sequence.iter().rev().map(|&class| class as usize) {
+            left[class] -= 1;
+            let is_own = left[class] < quota[class];
+            if is_own || states[class].0 {
+                dragged += usize::from(!is_own);
+                if !std::mem::replace(&mut states[class].1, true) {
+                    let clashes = self.classes[class].clashes.iter();
+                    clashes.for_each(|&other| states[other as usize].0 = true);
+                }
+            }
+        }
+        dragged as f32 / self.sequence.len() as f32
     }
 
     /// The old entanglers, with only those rotations for whose class and place in it `is_kept`.

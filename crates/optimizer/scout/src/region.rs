@@ -31,6 +31,15 @@ impl Part {
         }
     }
 
+    /// Each of its wires with the axis that it keeps there.
+    pub(crate) fn ports(&self) -> impl Iterator<Item = (u32, u8)> {
+        let axes = match self {
+            Part::Entangler(_, axes) => axes,
+            Part::Rotation(_, axis) => std::slice::from_ref(axis),
+        };
+        self.wires().iter().copied().zip(axes.iter().copied())
+    }
+
     /// Its one wire or two.
     pub fn wires(&self) -> &[u32] {
         match self {

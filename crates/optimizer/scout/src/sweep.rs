@@ -21,7 +21,10 @@
 //! | Propose moves of one entangler or rotation | `jumps` |
 //! | Propose other sets of entanglers that share a factor | `fans` |
 //! | Make those that do not get in each other's way | `moves` |
+//!
+//! Now and then a short trek goes over the same gates (`blocks`).
 
+mod blocks;
 mod fans;
 mod gate;
 mod index;
@@ -34,6 +37,7 @@ mod tracks;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
+use self::blocks::Blocks;
 use self::fans::Fans;
 use self::gate::{Device, Gate};
 use self::index::Index;
@@ -42,6 +46,7 @@ use self::retime::Retiming;
 use self::tracks::Tracks;
 use crate::frames::Local;
 use crate::region::{Part, Region};
+use crate::trek::Scout;
 
 /// The sweeps over a gate that take as long as one step of a [`Trek`](crate::Trek).
 const SWEEPS_A_STEP: u64 = 3;
@@ -73,6 +78,7 @@ pub struct Sweeps {
     first_heat: f32,
     /// Whether any move may add entanglers, even for one sweep.
     may_climb: bool,
+    blocks: Option<Blocks>,
     rng: SmallRng,
     retiming: Retiming,
     index: Index,
@@ -96,6 +102,7 @@ impl Sweeps {
             length,
             first_heat: warmth * (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
             may_climb: true,
+            blocks: Blocks::new(region),
             rng,
             retiming: Retiming::default(),
             index: Index::default(),
@@ -140,7 +147,12 @@ impl Sweeps {
     }
 
     /// Goes on for some milliseconds, and returns the steps that this has taken.
-    pub fn advance(&mut self) -> u64 {
+    pub fn advance_with(&mut self, scout: &mut Scout) -> u64 {
+        self.advance_blocks(scout).unwrap_or_else(|| self.advance())
+    }
+
+    /// The same without blocks.
+    pub(crate) fn advance(&mut self) -> u64 {
         let (count, heat) = (self.gates.len(), self.heat());
         let size = SLICE_GATES[0].max(SLICE_GATES[1] * self.device.wires());
         // Sizes vary, so that the seams of one round are not those of the last.

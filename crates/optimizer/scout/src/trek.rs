@@ -13,6 +13,7 @@ use crate::question::Demands;
 use crate::region::{Neighbours, Part, Region};
 use crate::tables::Choice;
 use crate::web::{PortIx, Web};
+use crate::xor::Opening;
 
 /// How often each kind of move is tried.
 struct Mix {
@@ -57,6 +58,10 @@ const PRICES: [f32; 2] = [0.5, 2.2];
 const PRICE_STRAIN: f32 = 3.5;
 /// and of 32 blocks, those that look for a way to bring a wire home by one more entangler.
 const CLOSINGS: u64 = 5;
+/// After an [opening](crate::xor) with a larger share than this, the rest of a trek only finishes it. That is cold,
+/// and undoes the permutation from the price that it has when so far sorted.
+const FINISHING_FROM: f32 = 0.5;
+const FIRST_SORTED: f32 = 0.4;
 /// Of 256 draws, the most that pass over an entangler whose blocks have had no other way. Each such
 /// block takes it one part in so many nearer to that.
 const MOST_IDLENESS: u8 = 240;
@@ -98,6 +103,8 @@ pub struct Course {
     pub steps: u64,
     /// The share of the first steps that add an entangler.
     pub heat: f32,
+    /// The share of its own usual heat that the opening has, which takes most of a trek over QAOA. At 0 there is none.
+    pub opening_heat: f32,
     /// Whether wires may be permuted on the way.
     pub permuting: Permuting,
     /// Whether blocks of CNOTs alone are to stay so.
@@ -111,9 +118,18 @@ impl Course {
         Self {
             steps,
             heat: (HEAT_A_DOUBLING * doublings).clamp(0.0, MOST_HEAT),
+            opening_heat: 1.0,
             permuting: Permuting::Undone,
             is_plain: true,
         }
+    }
+}
+
+impl Region {
+    /// Whether most of a trek over it is an opening, which melts what earlier treks have found.
+    pub fn melts(&self) -> bool {
+        self.neighbours.is_none()
+            && Opening::new(&mut self.web()).is_some_and(|it| it.share > FINISHING_FROM)
     }
 }
 
@@ -143,6 +159,7 @@ enum Phase {
 /// A region under search.
 pub struct Trek {
     web: Web,
+    opening: Option<Opening>,
     course: Course,
     is_open: Vec<bool>,
     neighbours: Neighbours,
@@ -173,11 +190,13 @@ impl Trek {
         Self::through(Web::of(passage), neighbours, course)
     }
 
-    fn through(web: Web, neighbours: Neighbours, mut course: Course) -> Self {
+    fn through(mut web: Web, neighbours: Neighbours, mut course: Course) -> Self {
         if neighbours.is_some() {
             (course.heat, course.permuting) = (course.heat * COUPLED_HEAT, Permuting::Never);
         }
+        let may_open = neighbours.is_none() && course.opening_heat > 0.0;
         Self {
+            opening: (may_open.then(|| Opening::new(&mut web))).flatten(),
             is_open: (0..web.wires()).map(|wire| web.is_open(wire)).collect(),
             neighbours,
             phase: match course.permuting {
@@ -195,14 +214,21 @@ impl Trek {
         }
     }
 
+    /// Takes back the circuit that its opening has in hand.
+    fn catch_up(&mut self) {
+        (self.opening.iter_mut()).for_each(|opening| opening.write(&mut self.web));
+    }
+
     /// The circuit in hand.
     pub(crate) fn passage(&mut self) -> Passage {
+        self.catch_up();
         Permutation::of(&mut self.web);
         self.web.passage()
     }
 
     /// Takes another circuit for the rest of its course.
     pub(crate) fn go_on_with(&mut self, passage: Passage) {
+        self.catch_up();
         self.web = Web::of(passage);
         self.idleness.clear();
         self.agenda.clear();
@@ -215,16 +241,17 @@ impl Trek {
 
     /// Whether it has come to its end.
     pub fn is_over(&self) -> bool {
-        self.steps >= self.course.steps || self.web.cost() == 0
+        self.steps >= self.course.steps || self.cost() == 0
     }
 
     /// The number of entanglers, without the swaps that it may owe until it is over.
     pub fn cost(&self) -> usize {
-        self.web.cost()
+        (self.opening.as_ref().and_then(Opening::cost)).unwrap_or(self.web.cost())
     }
 
     /// The region as it has become, in time order.
     pub fn finish(&mut self) -> Vec<Part> {
+        self.catch_up();
         Permutation::of(&mut self.web).close(&mut self.web);
         self.passage().parts
     }
@@ -240,6 +267,13 @@ impl Trek {
 
     /// Goes on for some milliseconds, and returns the steps that this has taken.
     pub fn advance(&mut self, scout: &mut Scout) -> u64 {
+        let progress = self.progress();
+        if let Some(opening) = self.opening.as_mut().filter(|it| progress < it.share) {
+            let steps = opening.advance(&mut self.web, &self.course, progress, scout.rng.random());
+            self.steps += steps;
+            return steps;
+        }
+        self.catch_up();
         if self.agenda.is_empty() {
             if let Some(steps) = self.interlude(&mut scout.rng) {
                 self.steps += steps;
@@ -272,10 +306,14 @@ impl Trek {
     }
 
     fn begin_round(&mut self) {
-        let progress = self.progress();
-        self.heat = self.course.heat * (1.0 - progress / COLD_FROM).max(0.0);
+        let opened = self.opening.as_ref().map_or(0.0, |it| it.share);
+        let progress = (self.progress() - opened) / (1.0 - opened);
+        let is_finishing = opened > FINISHING_FROM;
+        let heat = self.course.heat * f32::from(!is_finishing);
+        self.heat = heat * (1.0 - progress / COLD_FROM).max(0.0);
         let sorted = match self.course.permuting {
             Permuting::Kept => -1.0,
+            _ if is_finishing => FIRST_SORTED + (1.0 - FIRST_SORTED) * progress / SORTING[1],
             Permuting::Undoing => progress / SORTING[1],
             _ => (progress - SORTING[0]) / (SORTING[1] - SORTING[0]),
         };

@@ -85,6 +85,7 @@ fn course(seed: u64) -> Course {
     Course {
         steps: 30_000,
         heat: 0.03,
+        opening_heat: 1.0,
         permuting: [Permuting::Undone, Permuting::Never][seed as usize & 1],
         is_plain: seed & 2 == 0,
     }
@@ -143,13 +144,15 @@ fn a_stretch_that_ends_stays_before_one_that_begins() {
         }
         let mut region = region(5, &old);
         (region.wires[3].before, region.wires[4].after) = (Some(79), Some(79));
-        let new = trek(&region, course(seed), &mut scout);
-        assert_eq!(meaning(&old, 5), meaning(&new, 5));
-        let on = |wire| move |part: &Part| matches!(part, Part::Entangler(wires, _) if wires.contains(&wire));
-        assert!(
-            new.iter().rposition(on(3)) < new.iter().position(on(4)),
-            "seed {seed}"
-        );
+        let whole = trek(&region, course(seed), &mut scout);
+        for new in melted(&region, seed, &mut scout).into_iter().chain([whole]) {
+            assert_eq!(meaning(&old, 5), meaning(&new, 5));
+            let on = |wire| move |part: &Part| matches!(part, Part::Entangler(wires, _) if wires.contains(&wire));
+            assert!(
+                new.iter().rposition(on(3)) < new.iter().position(on(4)),
+                "seed {seed}"
+            );
+        }
     }
 }
 
@@ -167,8 +170,9 @@ fn on_band(region: Region, reach: u32) -> Region {
 
 fn sweep(region: &Region, steps: u64, warmth: f32, seed: u64) -> Vec<Part> {
     let mut sweeps = Sweeps::new(region, steps, warmth, SmallRng::seed_from_u64(seed)).unwrap();
+    let mut scout = Scout::new(seed);
     while !sweeps.is_over() {
-        sweeps.advance();
+        sweeps.advance_with(&mut scout);
     }
     sweeps.finish()
 }
@@ -251,6 +255,76 @@ fn evolution(wires: u32, axes: &[u8], periods: usize, rng: &mut SmallRng) -> Vec
     period.repeat(periods)
 }
 
+/// Two calls of QAOA on different graphs, with mixers about one axis. Each wire then has its axes renamed, and
+/// some have that again between the calls.
+fn calls(wires: u32, mixer_axis: u8, rng: &mut SmallRng) -> Vec<Part> {
+    let mut parts = Vec::new();
+    let mut turns = Vec::from_iter((0..wires).map(|_| rng.random_range(0..3)));
+    for _ in 0..2 {
+        let call = evolution(wires, &[2], 3, rng).into_iter();
+        let call = call.map(|part| match part {
+            Part::Rotation(wire, 1) => Part::Rotation(wire, mixer_axis),
+            _ => part,
+        });
+        let port = |wire: u32, axis: u8| (wire, (axis + turns[wire as usize]) % 3 + 1);
+        parts.extend(call.map(|part| part.renamed(port)));
+        turns[..3].fill(1);
+    }
+    parts
+}
+
+#[test]
+fn an_opening_leaves_fewer_entanglers_of_qaoa_however_its_mixers_are_written() {
+    let mut scout = Scout::new(7);
+    for mixer_axis in [1, 3] {
+        let old = calls(20, mixer_axis, &mut SmallRng::seed_from_u64(1));
+        let [without, new] = [0.0, 1.0].map(|opening_heat| {
+            let course = Course {
+                opening_heat,
+                ..Course::new(250 * cost(&old) as u64, cost(&old))
+            };
+            trek(&region(20, &old), course, &mut scout)
+        });
+        assert_eq!(meaning(&old, 20), meaning(&new, 20));
+        assert!(
+            100 * cost(&new) < 96 * cost(&without),
+            "{} against {}",
+            cost(&new),
+            cost(&without)
+        );
+    }
+}
+
+#[test]
+fn qaoa_keeps_its_meaning_and_its_bounds_among_other_gates_and_when_cut_short() {
+    let mut scout = Scout::new(8);
+    for seed in 0..40 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut old = calls(9, [1, 3][seed as usize >> 2 & 1], &mut rng);
+        let at = rng.random_range(..old.len());
+        old.splice(at..at, random(9, 9, seed as usize / 2, &mut rng));
+        // The wire 8 becomes the wire 9 at some time, as if a measurement stood there.
+        let cut = rng.random_range(1..old.len());
+        for part in &mut old[cut..] {
+            *part = part.renamed(|wire, axis| (wire + u32::from(wire == 8), axis));
+        }
+        let (mut region, time) = (region(10, &old), Some(2 * cut as u64 - 1));
+        (region.wires[8].before, region.wires[9].after) = (time, time);
+        let mut trek = Trek::new(&region, course(seed));
+        for _ in 0..[3, 100, usize::MAX][seed as usize % 3] {
+            if trek.is_over() {
+                break;
+            }
+            trek.advance(&mut scout);
+        }
+        let new = trek.finish();
+        assert_eq!(meaning(&old, 10), meaning(&new, 10), "seed {seed}");
+        let on = |wire| move |part: &Part| part.is_entangler() && part.wires().contains(&wire);
+        let (last, first) = (new.iter().rposition(on(8)), new.iter().position(on(9)));
+        assert!(first.is_none() || last < first, "seed {seed}");
+    }
+}
+
 fn search_periods(wires: usize, old: &[Part], steps: u64) -> Option<Vec<Part>> {
     let (mut periods, mut scout) = (
         Periods::new(wires, old.to_vec(), None, steps)?,
@@ -312,7 +386,42 @@ fn periods_with_no_time_still_keep_their_meaning() {
 }
 
 #[test]
+fn calls_on_different_graphs_have_no_periods() {
+    let mut rng = SmallRng::seed_from_u64(3);
+    let old = Vec::from_iter((0..4).flat_map(|_| evolution(12, &[2], 5, &mut rng)));
+    assert!(Periods::new(12, old, None, 1_000).is_none());
+}
+
+#[test]
 fn a_region_that_does_not_repeat_has_no_periods() {
     let old = random(12, 12, 600, &mut SmallRng::seed_from_u64(2));
     assert!(search_periods(12, &old, 1_000).is_none());
+}
+
+/// Its result if it is stopped while it is hot, sifted and not.
+fn melted(region: &Region, seed: u64, scout: &mut Scout) -> [Vec<Part>; 2] {
+    let mut trek = Trek::new(
+        region,
+        Course {
+            heat: 0.2,
+            ..course(seed)
+        },
+    );
+    (0..=seed % 4).for_each(|_| _ = trek.advance(scout));
+    let result = trek.finish();
+    [regraft_scout::sifted(region, result.clone()), result]
+}
+
+#[test]
+fn a_sifted_result_keeps_the_meaning_and_is_no_worse_than_either_circuit() {
+    let (mut scout, mut better) = (Scout::new(1), 0);
+    for seed in 0..200 {
+        let old = random(30, 2, 400, &mut SmallRng::seed_from_u64(seed));
+        let [kept, result] = melted(&region(30, &old), seed, &mut scout);
+        assert_eq!(meaning(&old, 30), meaning(&kept, 30), "seed {seed}");
+        let best = cost(&old).min(cost(&result));
+        assert!(cost(&kept) <= best, "seed {seed}");
+        better += usize::from(cost(&kept) < best);
+    }
+    assert!(better > 20, "{better}");
 }

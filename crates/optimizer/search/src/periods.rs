@@ -20,7 +20,7 @@ pub(crate) struct Copies {
 }
 
 impl Copies {
-    /// Each gate of `region` but the first is beside an earlier one.
+    /// Copies end at the first gate of `region` that is beside no earlier one.
     pub fn find(placer: &mut Placer<'_, '_>, region: &[Node]) -> Self {
         let anchors = anchors(placer, region).unwrap_or_else(|| region[..1].to_vec());
         let tile = &placer.draft.tile;
@@ -40,8 +40,13 @@ impl Copies {
                 Some((place, end?.side(), !forwards, port.side()))
             }));
             for &copy in &alive {
-                let next = growth.is_alive[copy].then(|| growth.follow(copy, node, &edges));
-                growth.claim(copy, next.flatten());
+                let next = match copy {
+                    0 => Some(node),
+                    _ => growth.is_alive[copy]
+                        .then(|| growth.follow(copy, node, &edges))
+                        .flatten(),
+                };
+                growth.claim(copy, next);
             }
             placer.meter.tries += alive.len() as u64 / 4;
             alive.retain(|&copy| growth.is_alive[copy]);

@@ -3,8 +3,12 @@
 //! A *lap* goes through the tile region by region. Each is unrouted, optimised and routed again, and
 //! ends on the permutation that it had. The swaps that restore it are left for the next region to
 //! take out again, so that only the last must pay for them.
+//!
+//! The first laps are brief, and settle the plan. The last, the *lean* lap, keeps the plan and has most of the time for
+//! its route. A [`Course`] of sweeps goes with that.
 
 mod attempt;
+mod course;
 mod entry;
 mod ladders;
 mod plans;
@@ -19,22 +23,27 @@ mod venture;
 use std::sync::Arc;
 
 use rand::RngExt;
-use regraft_diff::USUAL_REWRITE_GATES;
+use regraft_diff::MAX_REWRITE_GATES;
 use regraft_diff::graph::Node;
+use regraft_route::{Device, Unrouted};
 use regraft_tile::budget::Meter;
 use regraft_tile::draft::Draft;
+use regraft_tile::window::cut_out;
 
 use self::attempt::{Attempt, Ending, Terms};
+pub(crate) use self::course::Course;
 use self::region::Front;
 pub(crate) use self::rules::RoutingRules;
 pub(crate) use self::schedule::Schedule;
-use self::schedule::Style;
+pub(crate) use self::schedule::Style;
 use self::venture::Venture;
 use crate::Searcher;
 
 /// The most qubits and gates in a region. On the way its proof adds up to five gates for each qubit.
-const REGION_QUBITS: usize = 400;
-const REGION_GATES: usize = USUAL_REWRITE_GATES - 5 * (REGION_QUBITS + 2);
+const MAX_QUBITS: usize = Device::MAX_SITES - 2;
+const MAX_GATES: usize = MAX_REWRITE_GATES - 8 * Device::MAX_SITES;
+/// About the most that rival plans take once the swaps are out. On more they would pass a rewrite's steps.
+const PLAN_GATES: usize = 12_000;
 /// Besides the closing swaps, the next region takes one part in this many of a result again. Those
 /// gates were routed for the old permutation, and not for what follows.
 const TAIL_PART: usize = 7;
@@ -47,15 +56,13 @@ const LATE_PART: u64 = 3;
 pub(crate) struct Lap {
     rules: Arc<RoutingRules>,
     venture: Venture,
-    pub style: Style,
+    style: Style,
     /// What would be left of the stay, had every region taken just its tries.
     planned_stay: f32,
     /// The stay below which the present region is late.
     late_stay: u64,
     /// The gates of the present region, in time order, and the work on it.
     current: Option<(Vec<Node>, Attempt)>,
-    /// The two-qubit gates that the tile had when the lap began.
-    pub cnots: i64,
 }
 
 impl Lap {
@@ -67,7 +74,6 @@ impl Lap {
             planned_stay: draft.stay.max(1) as f32,
             late_stay: 0,
             current: None,
-            cnots: draft.cost.two_qubit,
         }
     }
 
@@ -82,7 +88,7 @@ impl Lap {
             return self.begin_region(draft, searcher, meter);
         };
         if draft.stay < self.late_stay {
-            attempt.hurry();
+            attempt.hurry(draft.stay / LATE_PART);
         }
         let venture = &mut self.venture;
         match attempt.advance(searcher, meter) {
@@ -110,19 +116,37 @@ impl Lap {
         Some(())
     }
 
+    /// The next region of at most so many `gates`, and whether it was cut off.
+    fn next_region(&mut self, gates: usize) -> Option<(Vec<Node>, bool)> {
+        let Venture { tile, front, .. } = &mut self.venture;
+        front.region(&tile.graph, |it| {
+            it.gates >= gates || it.qubits > MAX_QUBITS
+        })
+    }
+
+    /// The most gates of the next region. It is as large as it may be, since each must restore its permutation.
+    fn region_gates(&mut self, draft: &Draft) -> Option<usize> {
+        if self.style.only_refines {
+            let gates = draft.cost.gates.max(1) as usize;
+            return Some(MAX_GATES.min(gates / gates.div_ceil(MAX_GATES * 7 / 8) * 8 / 7 + 1));
+        }
+        let (nodes, _) = self.next_region(2 * PLAN_GATES)?;
+        let routed = cut_out(&self.venture.tile, &nodes).circuit;
+        let unrouted = Unrouted::new(&routed, self.rules.kinds.cnot).circuit;
+        Some(MAX_GATES.min(PLAN_GATES * nodes.len() / unrouted.gates.len().max(1)))
+    }
+
     fn begin_region(
         &mut self,
         draft: &Draft,
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
+        let most = self.region_gates(draft)?;
         // Sizes vary, so that the seams of one lap are not those of the last.
-        let most = searcher
-            .rng
-            .random_range(REGION_GATES * 7 / 8..=REGION_GATES);
-        let is_full = |gates, qubits| gates >= most || qubits > REGION_QUBITS;
+        let most = searcher.rng.random_range(most * 15 / 16..=most);
+        let (nodes, is_cut) = self.next_region(most)?;
         let venture = &mut self.venture;
-        let (nodes, is_cut) = venture.front.region(&venture.tile.graph, is_full)?;
         meter.tries += 1 + 2 * nodes.len() as u64;
         // A lap that is running late hurries, so that it leaves no gates out.
         let pace = (draft.stay as f32 / self.planned_stay).clamp(LEAST_PACE, 1.0);

@@ -53,10 +53,10 @@ const SLOW_TILE_GATES: i64 = 30_000;
 
 /// One thread's means of search.
 pub struct Searcher {
-    memory: Arc<Memory>,
+    pub(crate) memory: Arc<Memory>,
     annealer: LazyCell<Annealer, Box<dyn FnOnce() -> Annealer + Send>>,
-    scout: Scout,
-    instances: Instances,
+    pub(crate) scout: Scout,
+    pub(crate) instances: Instances,
     fused: Fused,
     pub(crate) rng: SmallRng,
 }
@@ -101,6 +101,7 @@ pub struct TileSearch {
     /// The tries that the tile has ahead of it, if the caller has ever said.
     time: Option<u64>,
     may_scout: bool,
+    is_overdue: bool,
     pauses_after_first_pass: bool,
     pauses_when_full: bool,
     /// The trek under way, if any.
@@ -199,6 +200,7 @@ impl TileSearch {
             laps: None,
             expansions: None,
             may_scout: true,
+            is_overdue: false,
             pauses_after_first_pass: false,
             pauses_when_full: false,
             pace: Pace::default(),
@@ -247,6 +249,11 @@ impl TileSearch {
     pub fn expect_tries(&mut self, tries: u64, gates: i64) {
         let share = (self.draft.cost.gates as f64 / gates.max(1) as f64).min(1.0);
         self.time = Some((tries as f64 * share) as u64);
+    }
+
+    /// Says whether the worker stays only for what is under way. No trek begins then.
+    pub fn set_overdue(&mut self, is_overdue: bool) {
+        self.is_overdue = is_overdue;
     }
 
     /// Whether the worker should stay: the tile is being rebuilt as a whole, or is about to be.

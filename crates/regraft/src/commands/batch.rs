@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use regraft_circuit::limits::MAX_GATES;
 use regraft_client::remote::JobTerms;
 use regraft_client::{LayoutChoice, MaxDepth, Recipe, Syndromes};
-use regraft_qasm::ZeroList;
+use regraft_qasm::{KeptGates, ZeroList};
 use regraft_rules::{Library, RulesChoice};
 
 use crate::arguments::{layout_parser, parse_count, read_coupling};
@@ -42,6 +42,10 @@ pub struct RecipeArgs {
     /// `resets` to use the 0 after each reset. The result then equals the input only on such states
     #[arg(long, value_name = "LIST")]
     zero: Option<ZeroList>,
+    /// The gates that stay whole, with commas between any of ccx, ccz and cswap. The gates around them are
+    /// optimised
+    #[arg(long, value_name = "LIST")]
+    keep_gates: Option<KeptGates>,
     /// The most two-qubit depth of a result, as a multiple of its input's. With `auto` that is 1.1 for a
     /// routed circuit that has a --coupling, hardware qubits or a device's gates, and `none` for the others
     #[arg(long, value_name = "FACTOR|none|auto", default_value = "auto")]
@@ -153,6 +157,7 @@ impl RecipeArgs {
             layout: self.layout,
             syndromes: self.syndromes,
             zero: self.zero.clone().unwrap_or_default(),
+            kept_gates: self.keep_gates.unwrap_or_default(),
             max_depth: self.max_depth,
             regions: self.regions,
             max_whole: self.max_whole,

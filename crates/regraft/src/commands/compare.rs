@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
+use regraft_client::bytes_of;
 use regraft_qasm::WrittenCounts;
 use regraft_report::{REPORT_VERSION, grouped};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::arguments::read_file;
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -112,7 +112,7 @@ type Inputs = BTreeMap<String, Option<Figures>>;
 
 fn read(folder: &Path) -> anyhow::Result<Inputs> {
     let path = folder.join("report.json");
-    let report = serde_json::from_slice(&read_file(&path)?);
+    let report = serde_json::from_slice(&bytes_of(&path)?);
     let path = path.display();
     let Report {
         version,

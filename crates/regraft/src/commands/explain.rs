@@ -10,11 +10,11 @@ use regraft_check::{
     placed_by, proofs_in, reduced_by,
 };
 use regraft_circuit::Gates;
-use regraft_qasm::{Program, read_qasm_as_in};
+use regraft_client::bytes_of;
+use regraft_qasm::{KeptGates, Program, read_qasm_as_in};
 use regraft_rules::RulesChoice;
 
 use super::verify::{EXIT_INVALID, complain};
-use crate::arguments::read_file;
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -33,14 +33,18 @@ pub struct Args {
     /// built-in one that the proof names
     #[arg(long, value_name = "FILE|NAME|auto", default_value = "auto")]
     rules: PathBuf,
+    /// The gates that the job kept whole
+    #[arg(long, value_name = "LIST")]
+    keep_gates: Option<KeptGates>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let rules = RulesChoice::resolve(&args.rules)?;
-    let file = read_file(&args.proof)?;
+    let file = bytes_of(&args.proof)?;
     let proof = proofs_in(&file).next().unwrap_or_default();
     let library = edition_for(rules.for_proof(library_of(proof)), proof);
-    let (source, lowering) = (read_file(&args.input)?, lowering_for(&library, proof));
+    let (source, lowering) = (bytes_of(&args.input)?, lowering_for(&library, proof));
+    let source = (args.keep_gates.unwrap_or_default().imposed_on(&source)?).unwrap_or(source);
     let checker = Checker::new(library);
     let explained = |mut input: Program| {
         if let Some(reduced) = reduced_by((&lowering, &input), (proof, None))? {

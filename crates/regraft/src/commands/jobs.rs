@@ -63,10 +63,13 @@ pub fn wait(args: JobArgs) -> anyhow::Result<ExitCode> {
         Ok(job)
     })?;
     sum_up(&job, args.json)?;
-    Ok(match job.circuits.failed + job.circuits.stale {
-        0 => ExitCode::SUCCESS,
-        _ => EXIT_SOME_FAILED.into(),
-    })
+    let circuits = job.circuits;
+    Ok(
+        match circuits.failed + circuits.stale + circuits.postponed {
+            0 => ExitCode::SUCCESS,
+            _ => EXIT_SOME_FAILED.into(),
+        },
+    )
 }
 
 pub fn stop(args: JobArgs) -> anyhow::Result<ExitCode> {
@@ -84,7 +87,11 @@ pub fn stop(args: JobArgs) -> anyhow::Result<ExitCode> {
         ));
         return Ok(EXIT_SOME_FAILED.into());
     };
-    sum_up(&job, args.json).map(|()| ExitCode::SUCCESS)
+    sum_up(&job, args.json)?;
+    Ok(match job.circuits.postponed {
+        0 => ExitCode::SUCCESS,
+        _ => EXIT_SOME_FAILED.into(),
+    })
 }
 
 async fn follow(client: &Client, id: &str) -> anyhow::Result<JobStatus> {
@@ -117,7 +124,13 @@ fn sum_up(job: &JobStatus, json: bool) -> anyhow::Result<()> {
         }
     }
     let (id, all, count) = (&job.id, job.circuits.all, count(Some(job.two_qubit)));
-    let results = all - job.circuits.failed;
+    if let postponed @ 1.. = job.circuits.postponed {
+        note(format_args!(
+            "error: {postponed} of {all} circuits are postponed. The cluster finishes them once the cause is gone, \
+             and `regraft fetch {id}` gets their best now"
+        ));
+    }
+    let results = all - job.circuits.failed - job.circuits.postponed;
     match json {
         true => writeln!(Stdout, "{}", serde_json::to_string_pretty(job)?)?,
         false if job.imported => writeln!(
@@ -164,8 +177,13 @@ fn job_cells(job: &JobStatus) -> Vec<String> {
         job.circuits,
         Duration::from_secs(job.seconds_left.ceil() as u64),
     );
-    let flaws = [(circuits.failed, "failed"), (circuits.stale, "stale")].into_iter();
+    let flaws = [
+        (circuits.failed, "failed"),
+        (circuits.stale, "stale"),
+        (circuits.postponed, "postponed"),
+    ];
     let flaws = flaws
+        .into_iter()
         .filter(|it| it.0 > 0)
         .map(|(count, flaw)| format!(", {count} {flaw}"));
     vec![

@@ -2,6 +2,7 @@
 
 mod advice;
 mod circuits;
+mod holdups;
 mod nodes;
 mod results;
 mod samples;

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
+use regraft_client::bytes_of;
 use regraft_client::remote::Named;
 use regraft_diff::root_id;
 use regraft_node::{Client, Error, GroupSpec, NodeName, replica_bytes};
@@ -19,7 +20,7 @@ use regraft_store::{GroupId, Input};
 use serde_json::{Value, json};
 
 use super::cluster::Target;
-use crate::arguments::{read_file, read_program};
+use crate::arguments::read_program;
 use crate::outlet::Stdout;
 
 #[derive(clap::Args)]
@@ -213,7 +214,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn create(path: &Path, library: &Library, target: &Target) -> anyhow::Result<()> {
     super::start_pool()?;
-    let read = read_input(&read_file(path)?, library.gate_set());
+    let read = read_input(&bytes_of(path)?, library.gate_set());
     let Program { circuit, frame } = read.with_context(|| path.display().to_string())?;
     let mut frame_bytes = Vec::new();
     frame.encode(&mut frame_bytes);

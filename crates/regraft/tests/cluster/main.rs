@@ -4,6 +4,7 @@ mod bodies;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod carrying;
 mod clocks;
+mod compressed;
 mod devices;
 mod durability;
 mod earlier_jobs;

@@ -3,15 +3,15 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use regraft_circuit::Circuit;
 use regraft_control::{Best, Pick, Round};
 use regraft_job::CheckedPage;
@@ -83,7 +83,7 @@ pub struct Following {
     /// Groups for which control need not be asked.
     known: Arc<[GroupSpec]>,
     /// The groups of all the lines that it has followed.
-    way: Arc<Mutex<BTreeSet<GroupId>>>,
+    way: Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>,
 }
 
 impl Following {
@@ -241,21 +241,28 @@ impl Following {
         if better(region.best(), pick) == region.best() {
             return Ok(());
         }
-        match self
-            .client_with(BEST_PATIENCE)
-            .read_best(region.spec(), None)
-            .await
-        {
-            Ok(best) if !best.stale && better(best.rank, pick) != best.rank => {
-                self.reach(region, best.rank).await?;
-                Err(Lost(region.spec().id).into())
-            }
-            _ => tokio::select! {
-                biased;
-                reached = self.reach(region, pick) => reached,
-                () = self.loss_of(region.spec(), pick) => Err(Lost(region.spec().id).into()),
+        let client = self.client_with(BEST_PATIENCE);
+        let lesser_best = async {
+            let best = client.read_best(region.spec(), None).await.ok()?;
+            (!best.stale && better(best.rank, pick) != best.rank).then_some(best.rank)
+        };
+        let lesser_best = lesser_best.shared();
+        // The read finds a replica that answers. One is enough to follow, so a silent majority is not waited for.
+        let reach = async {
+            let _goes_on_beside = timeout(MAJORITY_PATIENCE, lesser_best.clone()).await;
+            self.reach(region, pick).await
+        };
+        let left = tokio::select! {
+            biased;
+            Some(left) = lesser_best.clone() => left,
+            reached = reach => match reached {
+                Ok(()) => return Ok(()),
+                Err(cause) => lesser_best.clone().await.ok_or(cause)?,
             },
-        }
+            () = self.loss_of(region.spec(), pick) => None,
+        };
+        self.reach(region, left).await?;
+        Err(Lost(region.spec().id).into())
     }
 
     /// Does that for all at once. One that fails does not stop the others.
@@ -270,11 +277,17 @@ impl Following {
 
     /// Whether no replica serves some group that it has come through, if control tells.
     pub(crate) async fn is_way_lost(&self) -> Option<bool> {
-        let way = Vec::from_iter(self.way.lock().iter().copied());
+        let way = Vec::from_iter(self.way.lock().keys().copied());
         self.has_lost_any(&way, BEST_PATIENCE).await
     }
 
-    /// The same for these `groups`. Control's word tells that from an owner which is cut off itself.
+    /// Whether most first replicas of such a group are silent, so that what it has saved may be gone.
+    pub(crate) fn is_way_in_doubt(&self) -> bool {
+        let is_silent = |it: &GroupSpec| self.client.absent(it).len() >= quorum(it.replicas.len());
+        self.way.lock().values().any(is_silent)
+    }
+
+    /// Whether no replica serves one of these `groups`. Control's word tells that from an owner which is cut off itself.
     pub(crate) async fn has_lost_any(
         &self,
         groups: &[GroupId],
@@ -289,7 +302,7 @@ impl Following {
     pub(crate) fn adopt(&self, line: Line) {
         let is_cut = line.regions.len() > 1;
         let groups = line.regions.iter().filter_map(|it| it.spec.get());
-        self.way.lock().extend(groups.map(|it| it.id));
+        self.way.lock().extend(groups.map(|it| (it.id, it.clone())));
         if self.checked.buffers.keeps_steps {
             let mut left = self.checked.line().regions.clone();
             left.retain(|old| !line.regions.iter().any(|it| Arc::ptr_eq(it, old)));

@@ -9,6 +9,7 @@ mod results;
 mod schedule;
 mod splitting;
 mod tenure;
+mod trials;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use regraft_check::Spill;
-use regraft_control::{CircuitId, JobKey, Profile};
+use regraft_control::{CircuitId, Hindrances, JobKey, Profile};
 use regraft_controller::Orders;
 use regraft_job::stored::{AcceptedRequest, ReportRequest, ResultRequest};
 use regraft_node::{Bytes, Client, Host};
@@ -24,11 +25,12 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{AbortHandle, Handle};
 use regraft_store::Libraries;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::intake::JobCache;
 pub use self::intake::{stored_layout, stored_library};
 use self::tenure::Tenure;
+use self::trials::Trials;
 use crate::capacity::Capacity;
 use crate::line::Buffers;
 
@@ -93,6 +95,7 @@ struct Roll {
     node: Option<Arc<Node>>,
     owners: BTreeMap<CircuitId, Running>,
     jobs: BTreeMap<JobKey, Arc<JobCache>>,
+    hindrances: Hindrances,
 }
 
 impl Roll {
@@ -125,8 +128,10 @@ impl Owners {
     /// Those of `host`, unless it has no disk: a local run owns its circuits itself. Must be called
     /// within a runtime.
     pub fn start(host: &Host) -> Option<Self> {
+        let data = host.data_path()?;
+        let mut trials = Trials::new(host.client(), data.into());
         let owners = Self {
-            folder: host.data_path()?.join(FOLDER),
+            folder: data.join(FOLDER),
             client: host.client(),
             libraries: host.libraries().clone(),
             ceiling_bytes: host.ceiling_bytes(),
@@ -146,13 +151,30 @@ impl Owners {
                     roll.lock().reschedule();
                 }
             };
+            let keep_trying = async {
+                loop {
+                    sleep(trials::GAP).await;
+                    let roll = &mut *roll.lock();
+                    // A data folder that control refuses must stay as it is.
+                    if roll.node.is_some() {
+                        let files = roll.owners.values().filter_map(|it| it.0.files());
+                        roll.hindrances = trials.step(files, !roll.owners.is_empty());
+                    }
+                }
+            };
             tokio::select! {
                 biased;
                 _ = host.stopped() => roll.lock().owners.clear(),
+                _ = keep_trying => {}
                 _ = keep_time => {}
             }
         });
         Some(owners)
+    }
+
+    /// What would keep an owner on this node from making progress.
+    pub fn hindrances(&self) -> Hindrances {
+        self.roll.lock().hindrances.clone()
     }
 
     /// Starts and stops owners, and tells them their deadlines.
@@ -182,8 +204,12 @@ impl Owners {
                 .iter()
                 .map(|it| (it.fence.circuit, it.fence)),
         );
-        roll.owners
-            .retain(|id, it| fences.get(id) == Some(&it.0.fence));
+        let is_deposed = |id: &CircuitId, it: &mut Running| fences.get(id) != Some(&it.0.fence);
+        for (_, deposed) in roll.owners.extract_if(.., is_deposed) {
+            if let Some(parting) = deposed.0.parting_copy() {
+                self.runtime.spawn(parting);
+            }
+        }
         roll.jobs
             .retain(|job, _| fences.keys().any(|it| it.job == *job));
         for ownership in &assignment.circuits {

@@ -76,10 +76,12 @@ pub fn lower_after<G: Into<SlicedCircuit>>(
     (recipe, libraries): (&Recipe, &JobLibraries),
     read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
 ) -> anyhow::Result<Lowered> {
-    match recipe.is_piece {
-        true => crate::huge::lower_piece(&text, recipe, libraries),
-        false => lower_text(precedent, &text, (recipe, libraries), read),
+    if recipe.is_piece {
+        return crate::huge::lower_piece(&text, recipe, libraries);
     }
+    let marked = recipe.kept_gates.imposed_on(&text)?;
+    let text = marked.as_deref().unwrap_or(&text);
+    lower_text(precedent, text, (recipe, libraries), read)
 }
 
 fn lower_text<G: Into<SlicedCircuit>>(

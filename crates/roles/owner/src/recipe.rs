@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use regraft_circuit::codec::{Reader, put_bytes, put_varint};
 use regraft_circuit::{Coupling, ErrorRates};
-use regraft_qasm::{Program, QasmError, ZeroList};
+use regraft_qasm::{KeptGates, Program, QasmError, ZeroList};
 use regraft_rules::{DirectedPairs, Library, RulesChoice};
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ const FORMAT_WITH_MIN_GAIN: u8 = 3;
 
 /// That of one whose map has error rates, which come next, before any least gain.
 const FORMAT_WITH_ERROR_RATES: u8 = 4;
+/// That of one with kept gates, which come next, after any zeros.
+const FORMAT_WITH_KEPT_GATES: u8 = 6;
 
 /// The choices for one circuit. With its text, they are all that an owner needs.
 #[derive(Clone, Default)]
@@ -40,6 +42,9 @@ pub struct Recipe {
     /// The qubits that are taken to be 0. That removes up to a quarter more of modular arithmetic, but is off because
     /// the result is wrong on other states. Turn it on for clean ancillas. See `journal/zeros.md`.
     pub zero: ZeroList,
+    /// The gates that stay whole. That is off because their own two-qubit gates then cancel with no others. Turn it on
+    /// where Toffoli gates are what counts. See `journal/kept-gates.md`.
+    pub kept_gates: KeptGates,
     /// How deep its result may be.
     pub max_depth: MaxDepth,
     /// How many regions to cut it into. By default, as many as pay.
@@ -117,6 +122,7 @@ impl Recipe {
             is_piece,
             min_gain,
             zero,
+            kept_gates,
             keeps_blocks,
         } = self.clone();
         let rules = match rules {
@@ -158,6 +164,9 @@ impl Recipe {
             bytes.push(FORMAT_WITH_ZEROS);
             put_bytes(&mut bytes, zero.to_string().as_bytes());
         }
+        if !kept_gates.is_empty() {
+            bytes.extend([FORMAT_WITH_KEPT_GATES, kept_gates.bits()]);
+        }
         bytes.push(match keeps_blocks {
             true => FORMAT_BEFORE_BODIES,
             false => FORMAT,
@@ -188,7 +197,13 @@ impl Recipe {
             }
             _ => (ZeroList::default(), bytes),
         };
-        let [format @ (FORMAT | FORMAT_BEFORE_BODIES), bytes @ ..] = bytes else {
+        let (kept_gates, bytes) = match bytes {
+            [FORMAT_WITH_KEPT_GATES, bits, rest @ ..] => (KeptGates::from_bits(*bits), rest),
+            _ => (Some(KeptGates::default()), bytes),
+        };
+        let (Some(kept_gates), [format @ (FORMAT | FORMAT_BEFORE_BODIES), bytes @ ..]) =
+            (kept_gates, bytes)
+        else {
             bail!("its options are stored in a format that this release does not know");
         };
         let Stored {
@@ -231,6 +246,7 @@ impl Recipe {
             is_piece,
             min_gain,
             zero,
+            kept_gates,
             keeps_blocks: *format == FORMAT_BEFORE_BODIES,
         })
     }
@@ -364,6 +380,7 @@ mod tests {
             is_piece: true,
             zero: "3-5,anc,resets".parse().unwrap(),
             max_depth: MaxDepth::USUAL,
+            kept_gates: "cswap,ccx".parse().unwrap(),
             keeps_blocks: true,
         };
         let back = Recipe::from_bytes(&recipe.to_bytes(), None).unwrap();
@@ -373,6 +390,7 @@ mod tests {
         );
         assert_eq!((back.max_whole(), back.is_piece), (9_000, true));
         assert_eq!((back.min_gain, back.keeps_blocks), (Some(300), true));
+        assert_eq!(back.kept_gates.to_string(), "ccx,cswap");
         assert!(matches!(back.rules, RulesChoice::Named(it) if it.name() == "rz-sx-x-cz"));
         assert!(matches!(back.coupling, CouplingChoice::Fixed(it) if *it == map));
         assert_eq!(

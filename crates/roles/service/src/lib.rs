@@ -75,7 +75,10 @@ impl Service for JobService {
     }
 
     fn activity(&self) -> Activity {
-        self.workers.activity()
+        Activity {
+            hindrances: (self.owners.as_ref().map(Owners::hindrances)).unwrap_or_default(),
+            ..self.workers.activity()
+        }
     }
 
     fn readings(&self) -> Vec<Reading> {

@@ -115,6 +115,7 @@ impl WorkerPool {
         }
         Activity {
             threads: threads.into_iter().collect(),
+            ..Activity::default()
         }
     }
 

@@ -95,6 +95,8 @@ pub(crate) struct Cycle {
     /// During an opening, what the tile cost when that was last seen to pay.
     opening: Option<i64>,
     has_raced: bool,
+    /// Whether it has gone on beyond its lease.
+    has_overstayed: bool,
 }
 
 impl Cycle {
@@ -111,6 +113,7 @@ impl Cycle {
             has_begun: false,
             opening: None,
             has_raced: false,
+            has_overstayed: false,
         }
     }
 
@@ -122,6 +125,11 @@ impl Cycle {
     /// Whether it stays on for as long as that pays, whatever its lease.
     pub fn is_opening(&self) -> bool {
         self.is_leased() && self.opening.is_some()
+    }
+
+    /// Whether it stays only to finish something. If it began more, it might never get to choose its circuit again.
+    pub fn is_overdue(&self) -> bool {
+        self.has_overstayed && matches!(self.phase, Phase::Serving { .. })
     }
 
     pub fn is_leased(&self) -> bool {
@@ -137,6 +145,7 @@ impl Cycle {
         };
         let due_ms = now_ms + search_ms;
         (terms.search_ms, self.began_ms, self.has_begun) = (search_ms, now_ms, false);
+        self.has_overstayed = false;
         self.phase = match terms.is_whole {
             false if is_exhausted => Phase::Idling { due_ms },
             false if is_behind => Phase::Resting { due_ms },
@@ -266,6 +275,7 @@ impl Cycle {
                 }
                 (Phase::Serving { due_ms }, Some(terms)) if now_ms >= due_ms && self.has_begun => {
                     let more_ms = OVERTIME_MS.min(terms.search_ms / 2).max(1);
+                    self.has_overstayed = true;
                     match self.stays(facts, terms, now_ms) {
                         true => Phase::Serving {
                             due_ms: now_ms + more_ms,
@@ -356,6 +366,27 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_worker_that_stays_for_a_trek_is_overdue_until_its_lease_is_extended() {
+        let terms = LeaseTerms {
+            search_ms: 100,
+            ..LeaseTerms::default()
+        };
+        let facts = Facts {
+            is_open: true,
+            has_had_first_pass: true,
+            is_engaged: true,
+            ..Facts::default()
+        };
+        let mut cycle = Cycle::new(Some(terms), 0);
+        for (now_ms, is_overdue) in [(0, false), (99, false), (100, true), (120, true)] {
+            assert!(matches!(cycle.next(facts, now_ms), Step::Search(_)));
+            assert_eq!(cycle.is_overdue(), is_overdue, "{now_ms} ms");
+        }
+        cycle.extend(100, false, false, 200);
+        assert!(!cycle.is_overdue());
     }
 
     /// No harvest takes wins that gain nothing by themselves.

@@ -316,6 +316,7 @@ impl Worker {
             self.post.is_in_first_pass.store(is_in_first_pass, Relaxed);
             (self.post.is_in_opening).store(cycle.is_opening(), Relaxed);
             let step = cycle.next(facts, self.now_ms());
+            run.search.set_overdue(cycle.is_overdue());
             tracing::trace!(circuit = run.circuit.name, ?step, gates = run.cost.gates);
             match step {
                 Step::Rest(ms) => {

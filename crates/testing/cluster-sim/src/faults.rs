@@ -2,7 +2,7 @@
 
 mod spot;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,6 +23,11 @@ const BACKUP_GAP: Duration = Duration::from_millis(500);
 /// the next begins anew, so a slower one might never gain in the last job.
 pub(crate) const CALM_TRIES_PER_MS: u64 = 3;
 
+/// The longest that a slow disk takes.
+const SLOW_SYNC: Duration = Duration::from_secs(4);
+/// A starved machine runs for the first of these in each span of the second.
+const STARVED_MS: (u128, u128) = (10, 500);
+
 const LEAST_OUTAGE: Duration = Duration::from_secs(12);
 
 /// A kind of fault.
@@ -34,7 +39,7 @@ pub enum Fault {
     PowerLoss,
     /// That, on all nodes at once.
     Blackout,
-    /// SIGSTOP of a node or a client.
+    /// SIGSTOP of a node or a client, which may get a moment now and then.
     Pause,
     /// All machines fall into two sides.
     Partition,
@@ -46,7 +51,7 @@ pub enum Fault {
     Wipe,
     /// A node starts again from a backup.
     RollBack,
-    /// No sync of a node ends.
+    /// No sync of a node ends, or each takes seconds.
     StalledDisk,
     /// Every sync of a node fails, until the node stops and loses power.
     FailingDisk,
@@ -133,6 +138,8 @@ pub(crate) struct Nemesis {
     /// When each fault that lasts is to end.
     repairs: BTreeMap<Repair, Duration>,
     backups: BTreeMap<MachineId, Vec<Image>>,
+    /// The paused machines that run now and then.
+    starved: BTreeSet<MachineId>,
     losses: Losses,
     is_lurking: bool,
     market: spot::Market,
@@ -153,6 +160,7 @@ impl Nemesis {
             nodes: BTreeMap::new(),
             repairs: BTreeMap::new(),
             backups: BTreeMap::new(),
+            starved: BTreeSet::new(),
             is_lurking: false,
             market: spot::Market::default(),
         }
@@ -228,6 +236,8 @@ impl Nemesis {
     /// One millisecond of faults and repairs.
     pub fn step(&mut self, world: &mut World) -> Result<()> {
         self.repair_until(world, world.elapsed())?;
+        let is_paused = world.elapsed().as_millis() % STARVED_MS.1 >= STARVED_MS.0;
+        (self.starved.iter()).for_each(|&it| world.set_paused(it, is_paused));
         self.switch_off_the_gone(world)?;
         self.trade(world)?;
         let node = self
@@ -335,6 +345,7 @@ impl Nemesis {
                 let machine = machines[random_range(0..machines.len())];
                 tracing::info!(?machine, "paused");
                 world.set_paused(machine, true);
+                self.starved.extend(random::<bool>().then_some(machine));
                 Repair::Resume(machine)
             }
             Fault::Partition | Fault::Isolation | Fault::BadLinks => {
@@ -346,7 +357,10 @@ impl Nemesis {
                 return Ok(());
             }
             Fault::StalledDisk => {
-                world.change_hardware(machine, |it| it.is_disk_stalled = true);
+                world.change_hardware(machine, |it| match random() {
+                    true => it.is_disk_stalled = true,
+                    false => it.longest_sync = SLOW_SYNC,
+                });
                 Repair::Unstall(machine)
             }
             Fault::FailingDisk => {
@@ -412,10 +426,16 @@ impl Nemesis {
             tracing::debug!(?repair);
             match repair {
                 Repair::Start(machine) => world.start(machine),
-                Repair::Resume(machine) => world.set_paused(machine, false),
+                Repair::Resume(machine) => {
+                    self.starved.remove(&machine);
+                    world.set_paused(machine, false);
+                }
                 Repair::Link(a, b) => world.set_cut(a, b, None),
                 Repair::Unstall(machine) => {
-                    world.change_hardware(machine, |it| it.is_disk_stalled = false);
+                    let usual = self.scenario.longest_sync;
+                    world.change_hardware(machine, |it| {
+                        (it.is_disk_stalled, it.longest_sync) = (false, usual)
+                    });
                 }
                 Repair::MendDisk(machine) => {
                     world.change_hardware(machine, |it| it.is_disk_failing = false);

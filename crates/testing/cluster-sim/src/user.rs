@@ -345,7 +345,15 @@ impl User {
         subjects: &[Rc<Subject>],
         is_calm: bool,
     ) -> Result<()> {
-        let wait = async || remote::wait(&self.client, job, &standing()).await;
+        let wait = async || {
+            let status = remote::wait(&self.client, job, &standing()).await?;
+            self.shared.count(
+                "waits that ended in a postponement",
+                status.circuits.postponed.min(1).into(),
+            );
+            ensure!(status.circuits.postponed == 0, "{status:?}");
+            Ok(status)
+        };
         let status = self.shared.insist(job, "its end", wait).await;
         self.check_status(job, &status)?;
         let finals = status

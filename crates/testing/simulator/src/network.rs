@@ -74,6 +74,8 @@ pub(crate) struct Network {
     in_flight: BTreeMap<u64, Vec<(EndId, Packet)>>,
     now_ms: u64,
     longest_ms: u64,
+    /// What each packet between two machines takes besides.
+    pub distance_ms: u64,
     random: Xoshiro256PlusPlus,
 }
 
@@ -90,6 +92,7 @@ impl Network {
             in_flight: BTreeMap::new(),
             now_ms: 0,
             longest_ms: longest_latency.as_millis() as u64,
+            distance_ms: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         }
     }
@@ -131,7 +134,8 @@ impl Network {
         }
         let is_local = self.ends[from].machine == self.ends[to].machine;
         let share = (-(1.0 - self.random.random::<f64>()).ln() / LONGEST_TO_MEAN).min(1.0);
-        let latency_ms = (share * self.longest_ms as f64) as u64 * u64::from(!is_local);
+        let latency_ms = self.distance_ms + (share * self.longest_ms as f64) as u64;
+        let latency_ms = latency_ms * u64::from(!is_local);
         let due_ms = &mut self.ends[to].due_ms;
         *due_ms = (self.now_ms + latency_ms).max(*due_ms);
         (self.in_flight.entry(*due_ms).or_default()).push((to, packet));

@@ -249,6 +249,11 @@ impl World {
         self.machines[id.0].hardware.set(hardware);
     }
 
+    /// Has each `round_trip` between two machines take so much longer.
+    pub fn set_distance(&mut self, round_trip: Duration) {
+        state::with(|state| state.network.distance_ms = round_trip.as_millis() as u64 / 2);
+    }
+
     /// Cuts two machines off from each other, or with `None` lets them talk again.
     pub fn set_cut(&mut self, a: MachineId, b: MachineId, cut: Option<Cut>) {
         match cut {

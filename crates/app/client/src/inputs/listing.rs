@@ -6,11 +6,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use rayon::prelude::*;
 
 use super::InputFile;
+use super::compressed::{is_compressed, plain_name, text_bytes};
 use crate::manifest::{Manifests, Overrides};
 
-/// The endings of the files that a folder stands for.
+/// The endings of the files that a folder stands for, before any of compression.
 const ENDINGS: [&str; 4] = ["qasm", "qasm2", "qasm3", "openqasm"];
 /// A manifest of this name, in any case, is read with its folder.
 const MANIFEST: &str = "regraft.toml";
@@ -64,7 +66,7 @@ pub fn files_under(root: &Path, skipped: Option<&Path>) -> io::Result<Vec<PathBu
 /// The name of the result of the file at a `relative` path. Each byte that is not UTF-8 is `%FF` or the like.
 fn result_name(relative: &Path) -> String {
     let mut name = String::new();
-    for chunk in relative
+    for chunk in plain_name(relative)
         .with_extension("qasm")
         .as_os_str()
         .as_bytes()
@@ -140,14 +142,18 @@ pub(super) fn list(
         "{} holds no .qasm file",
         path.display()
     );
-    let input = |(key, (path, name)): (&PathBuf, &(PathBuf, String))| {
-        let bytes = path.metadata().map_or(0, |it| it.len());
+    let paths = Vec::from_iter(listing.files.values().map(|it| &*it.0));
+    let lengths: Vec<_> = match paths.iter().any(|it| is_compressed(it)) {
+        true => paths.into_par_iter().map(text_bytes).collect(),
+        false => paths.into_iter().map(text_bytes).collect(),
+    };
+    let input = |((key, (path, name)), bytes): ((&PathBuf, &(PathBuf, String)), _)| {
         Ok(InputFile {
             overrides: listing.overrides_of(key, path)?,
             ..InputFile::new(path.clone(), name.clone(), bytes)
         })
     };
-    listing.files.iter().map(input).collect()
+    listing.files.iter().zip(lengths).map(input).collect()
 }
 
 impl Listing<'_> {
@@ -169,7 +175,12 @@ impl Listing<'_> {
                     && file.parent() != Some(path)
                     && file.with_extension("proof").is_file()
             };
-            circuits.retain(|it| has_ending(it, &ENDINGS) && !is_result(it));
+            circuits.retain(|it| {
+                let plain = plain_name(it);
+                // `gzip -k` leaves both.
+                let is_a_copy = plain != *it && plain.is_file();
+                has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy
+            });
         }
         let mut added = Vec::new();
         for file in circuits {

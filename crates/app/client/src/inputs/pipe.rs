@@ -26,7 +26,7 @@ pub(crate) struct Pipe {
 
 /// What has come out of a pipe.
 struct Taken {
-    pipe: Option<File>,
+    pipe: Option<Box<dyn Read + Send>>,
     bytes: u64,
     /// All of those bytes, if there are any, or why they are not kept.
     copy: io::Result<Option<File>>,
@@ -95,7 +95,7 @@ impl Pipe {
         }
         let pipe = match &mut taken.pipe {
             Some(pipe) => pipe,
-            none => none.insert(File::open(&self.path)?),
+            none => none.insert(super::compressed::open(&self.path)?),
         };
         let length = loop {
             match pipe.read(buffer) {

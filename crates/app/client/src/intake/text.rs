@@ -1,19 +1,17 @@
 //! Reads a file's text so that its memory can be taken back if the file stalls.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
+use regraft_job::BYTES_PER_GATE;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use tokio::time::timeout;
 
-use crate::inputs::InputFile;
+use crate::inputs::{InputFile, compressed};
 use crate::memory::Turn;
-
-const PIECE_BYTES: usize = 256 << 10;
 
 /// Appends to a text for as long as that is wanted.
 struct Appender(Weak<Mutex<Vec<u8>>>);
@@ -23,14 +21,10 @@ impl Appender {
         change(&mut self.0.upgrade().ok_or(io::ErrorKind::BrokenPipe)?.lock())
     }
 
-    fn copy(mut self, file: File) -> io::Result<()> {
-        let bytes = file.metadata()?.len() as usize;
+    fn copy(mut self, input: &InputFile) -> io::Result<()> {
+        let (reader, bytes) = (input.open()?, (input.bytes() + BYTES_PER_GATE) as usize);
         self.with_text(|text| Ok(text.try_reserve_exact(bytes)?))?;
-        io::copy(
-            &mut io::BufReader::with_capacity(PIECE_BYTES, file),
-            &mut self,
-        )
-        .map(drop)
+        compressed::copy(reader, &mut self).map(drop)
     }
 }
 
@@ -52,9 +46,9 @@ pub(super) async fn read_unless_stalled(
     patience: Duration,
     on_stall: impl FnOnce(),
 ) -> anyhow::Result<Option<(Vec<u8>, Turn)>> {
-    let (text, path) = (Arc::default(), input.path.clone());
+    let (text, file) = (Arc::default(), input.clone());
     let appender = Appender(Arc::downgrade(&text));
-    let (mut reading, mut seen) = (spawn_blocking(move || appender.copy(File::open(path)?)), 0);
+    let (mut reading, mut seen) = (spawn_blocking(move || appender.copy(&file)), 0);
     loop {
         if let Ok(read) = timeout(patience, &mut reading).await {
             read?.with_context(|| format!("cannot read {}", input.path.display()))?;

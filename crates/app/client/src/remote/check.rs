@@ -16,7 +16,8 @@ use regraft_qasm::{Era, Program, read_sliced_as_in};
 use regraft_report::{CircuitReport, Counts};
 use regraft_rules::Library;
 
-use crate::earlier::{self, bytes_of, read_program};
+use crate::bytes_of;
+use crate::earlier::{self, read_program};
 use crate::seal;
 
 /// The input that has this `text`. If its layout is free, it has the one that its owner has `chosen`, or else
@@ -167,6 +168,8 @@ fn lowered(
     if given.checker.library().is_lowered_for_search() == lowering.is_lowered_for_search() {
         return Ok(given.sliced_program());
     }
+    let marked = given.frame.kept_gates().imposed_on(text)?;
+    let text = marked.as_deref().unwrap_or(text);
     let read = |era| read_sliced_as_in(text, lowering.gate_set(), MAX_WHOLE_GATES, era);
     let program = read(given.frame.era())?.program;
     // Its kept calls may have been lowered, so that it could be placed.

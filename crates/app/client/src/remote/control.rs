@@ -10,7 +10,7 @@ use regraft_node::Client;
 use regraft_runtime::collections::HashMap;
 use tokio::time::{sleep, timeout};
 
-use super::status::{CircuitStatus, JobStatus};
+use super::status::{CircuitStatus, JobState, JobStatus};
 use super::survey::Survey;
 use crate::standing::Standing;
 
@@ -81,16 +81,17 @@ pub async fn job(client: &Client, id: &str) -> anyhow::Result<JobStatus> {
     let (news, overview, groups) = answers.map_err(|it| explained(it, id))?;
     let nodes: HashMap<_, _> = overview.nodes.into_iter().collect();
     let groups: HashMap<_, _> = groups.into_iter().map(|it| (it.group, it.seats)).collect();
-    let details = news.circuits.iter().map(|(_, circuit)| {
+    let details = news.circuits.iter().map(|(place, circuit)| {
         let seats = circuit.input.and_then(|it| groups.get(&it.files.group));
+        let owner = circuit.owner.and_then(|it| nodes.get(&it));
         CircuitStatus {
-            owner: (circuit.owner.and_then(|it| nodes.get(&it))).map(|it| it.profile.name.clone()),
+            owner: (owner.filter(|it| it.is_up())).map(|it| it.profile.name.clone()),
             stored_on: seats
                 .into_iter()
                 .flatten()
                 .map(|it| it.name.clone())
                 .collect(),
-            ..CircuitStatus::of(circuit)
+            ..CircuitStatus::of(circuit).within(&news.summary, *place)
         }
     });
     Ok(JobStatus {
@@ -159,7 +160,7 @@ impl Standing {
     }
 }
 
-/// Waits until a job has finished, and shows its progress in `standing`.
+/// Waits until a job has finished or what is left of it is postponed, and shows its progress in `standing`.
 ///
 /// While control is away it goes by the notes beside the results. It fails if those are out of reach too,
 /// unless the job is known to have time left.
@@ -167,7 +168,10 @@ pub async fn wait(client: &Client, id: &str, standing: &Standing) -> anyhow::Res
     let (mut deadline_ms, mut is_told) = (0, false);
     loop {
         match follow(client, id, standing, &mut deadline_ms).await {
-            Ok(()) => return job(client, id).await,
+            Ok(()) => match job(client, id).await? {
+                job if job.state == JobState::Finished => return Ok(job),
+                _goes_on_after_all => continue,
+            },
             Err(Error::NoLeader) => {}
             Err(error) => return Err(explained(error, id)),
         }
@@ -197,7 +201,7 @@ async fn follow(
         standing
             .finished
             .store(news.summary.finished as usize, Relaxed);
-        if news.summary.finished_ms.is_some() {
+        if news.summary.finished_ms.is_some() || news.summary.is_postponed {
             return Ok(());
         }
         (since, *deadline_ms) = (Some(news.version), news.summary.deadline_ms);

@@ -136,10 +136,8 @@ pub(super) async fn fetch_one(
         .entries
         .pop()
         .context("its input is on no node in reach")?;
-    let bytes = input
-        .metadata()
-        .with_context(|| input.display().to_string())?
-        .len();
+    (input.metadata()).with_context(|| input.display().to_string())?;
+    let bytes = crate::text_bytes(input);
     let fetch = Fetch {
         client,
         id,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use regraft_control::{Circuit, Command, JobNews, Kind, Seated, Seating};
+use regraft_control::{Circuit, Command, Holdup, JobNews, Kind, Seated, Seating};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::GroupId;
@@ -14,22 +14,13 @@ use tokio::time::{sleep, timeout};
 
 use super::collector::Collector;
 use super::control::is_gone;
-use super::schedule::Schedule;
-pub(super) use super::schedule::Urgency;
 use super::submit::Upload;
 use crate::deadline::GRACE;
+use crate::planner::Terms;
+use crate::planner::queue::Schedule;
+pub(super) use crate::planner::queue::Urgency;
 use crate::standing::Standing;
 
-/// What is left over when all goes as planned, for a stall of the disk or the machine.
-const SLACK_SHARE: f64 = 0.025;
-const MOST_SLACK_S: f64 = 1.0;
-/// What follows the last check: a little work, the syncs of its result and of the reports, each circuit's
-/// part in those, and before it the round trips of its download. All get at most this share of the time.
-const LAST_WORK_S: f64 = 0.03;
-const LAST_SYNCS: f64 = 10.0;
-const REPORT_S_PER_CIRCUIT: f64 = 200e-6;
-const LAST_TRIPS: f64 = 7.0;
-const MOST_LAST_SHARE: f64 = 0.5;
 /// Control has news at least once a second. After this long without, it is taken to be out of reach.
 const SILENCE: Duration = Duration::from_secs(3);
 const MOST_VOTERS: usize = 9;
@@ -58,6 +49,8 @@ const MOST_TICK: Duration = Duration::from_millis(100);
 pub(super) struct Progress {
     /// Control's last word.
     pub circuit: Circuit,
+    /// Likewise, on why it does not go on.
+    pub holdup: Option<Holdup>,
     pub urgency: Urgency,
     /// When control first told of its input.
     pub uploaded_at: Option<Instant>,
@@ -107,23 +100,6 @@ pub(super) struct Following<'a> {
     is_stopping: AtomicBool,
 }
 
-/// When the last check is planned to end, and when it must, in seconds of a command that has so much `time`.
-pub(super) fn last_check_s(
-    time: Duration,
-    circuits: usize,
-    sync: Duration,
-    round_trip: Duration,
-) -> (f64, f64) {
-    let time_s = time.as_secs_f64();
-    let last_s = LAST_WORK_S
-        + LAST_SYNCS * sync.as_secs_f64()
-        + REPORT_S_PER_CIRCUIT * circuits as f64
-        + LAST_TRIPS * round_trip.as_secs_f64();
-    let latest_s = time_s - last_s.min(MOST_LAST_SHARE * time_s);
-    let slack_s = MOST_SLACK_S.min(SLACK_SHARE * time_s);
-    (latest_s - slack_s, latest_s - slack_s / 2.0)
-}
-
 /// How long an interrupted job whose largest input has so many `gates` waits for any circuit to finish.
 fn stopping_time(gates: u64) -> Duration {
     STOPPING.1 + WRITING.1.min(Duration::from_millis(gates / WRITING.0))
@@ -143,11 +119,11 @@ impl<'a> Following<'a> {
             standing,
             time,
             circuits: (0..count).map(|_| watch::Sender::default()).collect(),
-            schedule: Mutex::new(Schedule::new(
+            schedule: Mutex::new(Schedule::new(Terms::new(
                 time.as_secs_f64(),
-                collector.meter.cores,
                 count,
-            )),
+                collector.meter.cores,
+            ))),
             heard: Mutex::new(Heard {
                 at: now,
                 finish_at: now,
@@ -297,6 +273,12 @@ impl<'a> Following<'a> {
         heard.round_trip = Some(heard.round_trip.map_or(took, |it| it.min(took)));
         self.standing.show(&news.summary);
         let now_s = self.standing.elapsed().as_secs_f64();
+        for (place, progress) in (0..).zip(&self.circuits) {
+            progress.send_if_modified(|it| {
+                it.holdup = news.summary.holdups.get(&place).cloned();
+                false
+            });
+        }
         for (place, circuit) in news.circuits {
             let place = place as usize;
             let Some(progress) = self.circuits.get(place) else {
@@ -359,9 +341,11 @@ impl<'a> Following<'a> {
             self.collector.resources.disk.sync_time(),
             heard.round_trip.unwrap_or_default(),
         );
-        let (planned_s, latest_s) = last_check_s(self.time, self.circuits.len(), sync, round_trip);
+        schedule.terms.sync_s = sync.as_secs_f64();
+        schedule.terms.round_trip_s = round_trip.as_secs_f64();
+        let latest_s = schedule.terms.latest_end_s();
 
-        let deadlines = schedule.deadlines(now_s, planned_s, pace).into_iter();
+        let deadlines = schedule.deadlines(now_s, pace).into_iter();
 
         let silence = heard.at.elapsed();
         let least = match is_stopping.then(|| heard.finish_at.elapsed()) {
@@ -384,13 +368,13 @@ impl<'a> Following<'a> {
         } else {
             Urgency::Over
         };
-        let is_short = least >= Urgency::Overdue || schedule.is_short(now_s, latest_s, pace);
+        let is_short = least >= Urgency::Overdue || schedule.is_short(now_s, pace);
         // A client that is late by its own slowness has the less to lose by waiting, the later it is.
         let patience = GRACE.min(Duration::from_secs_f64((latest_s - now_s).abs() / 2.0));
         *self.collector.patience.lock() = (is_short && !is_busy)
             .then(|| patience.max(LEAST_PATIENCE.0 + LEAST_PATIENCE.1 * round_trip));
         let lead_s = SILENT_LEAD.0.min(self.time / SILENT_LEAD.1).as_secs_f64();
-        let urgencies = schedule.urgencies(now_s, latest_s, pace);
+        let urgencies = schedule.urgencies(now_s, pace);
         for (place, (progress, urgency)) in self.circuits.iter().zip(urgencies).enumerate() {
             let without_control = match schedule.due_s(place) - now_s {
                 ..=0.0 if silence >= ABSENCE => Urgency::Overdue,

@@ -22,7 +22,7 @@ use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
 use super::collector::Collector;
-use super::follow::{Following, last_check_s};
+use super::follow::Following;
 use super::inquest::Inquest;
 use super::submit::{Batch, JobTerms, Upload};
 use crate::deadline::{Deadline, Task};
@@ -30,6 +30,7 @@ use crate::destination::Verdict;
 use crate::inputs;
 use crate::options::Options;
 use crate::outcome::failure;
+use crate::planner::Terms;
 use crate::resources::Resources;
 use crate::sources::{Marks, Sources, is_folder};
 use crate::standing::Standing;
@@ -97,12 +98,10 @@ pub async fn optimize(
     for library in inputs::attached_libraries(&inputs, &options.recipe) {
         collector.know(&library).await;
     }
-    let (final_s, _) = last_check_s(
-        time,
-        inputs.len(),
-        resources.disk.sync_time(),
-        Duration::ZERO,
-    );
+    let plan = Terms {
+        sync_s: resources.disk.sync_time().as_secs_f64(),
+        ..Terms::new(time.as_secs_f64(), inputs.len(), collector.meter.cores)
+    };
     let is_from_out = options
         .from
         .as_ref()
@@ -110,7 +109,7 @@ pub async fn optimize(
     let batch = Batch {
         inputs: options.inputs,
         recipe: options.recipe,
-        time: Duration::from_secs_f64(final_s),
+        time: Duration::from_secs_f64(plan.planned_end_s()),
         from: options.from,
         terms,
     };

@@ -19,7 +19,7 @@ pub enum JobState {
     Running,
     /// It was told to finish early.
     Stopping,
-    /// Every circuit has its result, or has failed.
+    /// Every circuit has its result, has failed, or is [postponed](CircuitState::Postponed).
     #[default]
     Finished,
 }
@@ -39,6 +39,8 @@ pub enum CircuitState {
     Final,
     /// Likewise, but every copy of a better one was lost.
     Stale,
+    /// Its time is over, and it cannot be finished now. It will be once the cause is gone.
+    Postponed,
     /// It has no result.
     Failed,
     /// An earlier release ran it. `fetch` makes its result from what is stored.
@@ -58,6 +60,8 @@ pub struct CircuitCounts {
     pub stale: u32,
     /// And the failed ones.
     pub failed: u32,
+    /// Those that are postponed. They have not ended.
+    pub postponed: u32,
 }
 
 /// See the module.
@@ -111,7 +115,7 @@ pub struct CircuitStatus {
     pub two_qubit_before: Option<i64>,
     /// Those of its checked best.
     pub two_qubit: Option<i64>,
-    /// Why it has failed.
+    /// Why it has failed, is postponed, or does not go on.
     pub error: Option<String>,
     /// What has cut its search short, if that has been [looked up](super::add_faults).
     pub fault: Option<String>,
@@ -126,6 +130,7 @@ impl JobStatus {
             .filter(|&it| it >= SystemTime::UNIX_EPOCH);
         let state = match (job.finished_ms, job.stopped_ms) {
             (Some(_), _) => JobState::Finished,
+            _ if job.is_postponed => JobState::Finished,
             (_, Some(_)) => JobState::Stopping,
             _ if job.uploaded + job.failed < job.circuits => JobState::Uploading,
             _ => JobState::Running,
@@ -147,6 +152,7 @@ impl JobStatus {
                 finished: job.finished,
                 stale: job.stale,
                 failed: job.failed,
+                postponed: u32::from(job.is_postponed) * (job.circuits - job.finished),
             },
             two_qubit_before: job.two_qubit_before,
             two_qubit: job.two_qubit,
@@ -158,6 +164,17 @@ impl JobStatus {
 }
 
 impl CircuitStatus {
+    /// The same, with what holds up the circuit at `place` of `job`.
+    pub(super) fn within(mut self, job: &JobSummary, place: u32) -> Self {
+        if let Some(holdup) = job.holdups.get(&place) {
+            self.error = Some(failure(&self.name, &anyhow!(holdup.clone())).error);
+            if job.is_postponed {
+                self.state = CircuitState::Postponed;
+            }
+        }
+        self
+    }
+
     /// Without its nodes.
     pub(super) fn of(circuit: &Circuit) -> Self {
         let (state, error) = match &circuit.ending {

@@ -37,14 +37,13 @@ use super::earlier::Earlier;
 use super::gate_count::GateCount;
 use super::groups::{self, Memo, Transfers};
 use crate::deadline::{Deadline, Task};
+use crate::inputs::compressed::MAX_TEXT_BYTES;
 use crate::inputs::{self, InputFile};
 use crate::outcome::failure;
 use crate::standing::Standing;
 
 /// A night's results and proofs take about so many times the bytes of its inputs.
 const STORED_PER_INPUT: u64 = 3;
-/// No circuit within the limit on gates needs more. An endless pipe must not fill the disks.
-const MAX_TEXT_BYTES: u64 = 16 << 30;
 /// Control takes no longer reason.
 const MAX_REASON_BYTES: usize = 2 << 10;
 /// How many files are read and packed at once. Each takes a thread and a few MiB.

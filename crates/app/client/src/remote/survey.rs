@@ -167,6 +167,7 @@ impl Survey {
         JobStatus {
             id: id.into(),
             circuits: CircuitCounts {
+                postponed: 0,
                 all: details.len() as u32,
                 uploaded: uploaded.count() as u32,
                 finished: details.len() as u32,

@@ -1,15 +1,25 @@
-//! Sees to it that every running circuit has an owner that answers.
+//! Sees to it that every running circuit has an owner that makes progress.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::Planner;
+use super::progress::lack_of_replicas;
 use crate::command::{Command, Fence};
+use crate::deletion::RETENTION_MS;
 use crate::ids::{CircuitId, NodeId};
 use crate::job::Ending;
+use crate::progress::Holdup;
 use crate::state::State;
 
 const ALTERNATES: usize = 8;
+/// That of a circuit which has never had an owner. Any other has fitted a node, and another such may come.
+const UPLOADED_EPOCH: u32 = 1;
+/// About what a gate takes in its owner, and how many times that in five replicas with room for their rounds.
+const OWNER_BYTES_PER_GATE: u64 = 250;
+const GROUPS_PER_OWNER: f64 = 6.0;
+/// One core checks what about so many workers find.
+const WORKERS_PER_CORE: u64 = 8;
 
 /// A node that can own, with what it has been given so far.
 struct Candidate {
@@ -19,6 +29,8 @@ struct Candidate {
     owner_bytes: u64,
     /// The part of that for circuits which are split. Their pieces must not wait for them.
     split_bytes: u64,
+    /// Its cores for owners if it stores, and else 0.
+    steady_cores: u64,
 }
 
 impl Candidate {
@@ -49,27 +61,83 @@ fn candidates(state: &State) -> Vec<Candidate> {
                 .iter()
                 .filter_map(split_bytes)
                 .sum(),
+            steady_cores: u64::from(node.profile.stores) * u64::from(node.profile.threads.max(1)),
         }
     }))
+}
+
+/// How much the storing nodes can own. They are the ones that last, so an owner is best there. But they must have
+/// the memory for the groups too, and the cores to keep up with the workers.
+struct SteadyRoom {
+    /// The share of each one's memory that the groups leave.
+    spare_share: f64,
+    bytes_per_core: u64,
+}
+
+impl SteadyRoom {
+    fn of(state: &State, nodes: &[Candidate]) -> Self {
+        let jobs = state.jobs().values().filter(|it| it.finished_ms.is_none());
+        // Most circuits may have yet to be uploaded.
+        let gates = jobs.fold(0, |sum, it| it.submission.gates.saturating_add(sum));
+        let inputs = state.index.running.iter();
+        let inputs = inputs.filter_map(|&it| state.circuit(it).ok()?.input);
+        let all_bytes = (inputs.map(|it| it.owner_bytes).sum::<u64>())
+            .max(gates.saturating_mul(OWNER_BYTES_PER_GATE));
+        let steady = nodes.iter().filter(|it| it.steady_cores > 0);
+        let memory_bytes: f64 = steady.map(|it| it.memory_bytes as f64).sum();
+        Self {
+            spare_share: 1.0 - GROUPS_PER_OWNER * all_bytes as f64 / memory_bytes,
+            bytes_per_core: (all_bytes / state.threads().max(1)).saturating_mul(WORKERS_PER_CORE),
+        }
+    }
+
+    fn admits(&self, node: &Candidate, bytes: u64) -> bool {
+        (node.owner_bytes + bytes) as f64 <= self.spare_share * node.memory_bytes as f64
+            && node.owner_bytes < node.steady_cores.saturating_mul(self.bytes_per_core)
+    }
+}
+
+/// Keeps only those of `nodes` that are `better`, if at least so many are.
+fn prefer(nodes: &mut Vec<&mut Candidate>, least: usize, better: impl Fn(&Candidate) -> bool) {
+    if nodes.iter().filter(|it| better(it)).take(least).count() == least {
+        nodes.retain(|it| better(it));
+    }
+}
+
+/// What comes of a look at some circuits.
+#[derive(Default)]
+pub(super) struct Decisions {
+    pub commands: Vec<Command>,
+    /// Those that are taken from a hindered owner.
+    pub moved: Vec<CircuitId>,
+    pub holdups: Vec<(CircuitId, Holdup)>,
+}
+
+/// A circuit that needs a new owner.
+struct Vacancy {
+    fence: Fence,
+    bytes: u64,
+    /// That of its present owner, if that is up.
+    hindrance: Option<Holdup>,
 }
 
 pub(super) fn plan(
     state: &State,
     circuits: &BTreeSet<CircuitId>,
-    Planner { spared, slow, .. }: &Planner,
+    planner: &Planner,
     now_ms: u64,
-) -> Vec<Command> {
+) -> Decisions {
     let most_bytes = state
         .nodes()
         .values()
         .map(|it| it.profile.memory_bytes)
         .max();
-    let is_at_work = |node| {
+    let is_at_work = |&node: &NodeId| {
         state
             .node(node)
             .is_ok_and(|it| it.is_up() && !it.is_draining)
     };
-    let (mut commands, mut waiting) = (Vec::new(), Vec::new());
+    let (mut decisions, mut vacancies) = (Decisions::default(), Vec::new());
     for &id in circuits {
         let job = &state.jobs()[&id.job];
         let circuit = &job.circuits[id.place as usize];
@@ -77,61 +145,107 @@ pub(super) fn plan(
             circuit: id,
             epoch: circuit.epoch,
         };
-        let mut fail =
-            |reason: String| commands.push(Command::Finish(fence, Ending::Failed(reason)));
-        match circuit.input.map(|it| it.owner_bytes) {
-            None if now_ms >= job.deadline_ms() => fail("it was not uploaded in time".into()),
-            None => {}
-            Some(_) if circuit.owner.is_some_and(is_at_work) => {}
-            Some(bytes)
-                if most_bytes.is_some_and(|most| most < bytes) && circuit.best.is_none() =>
-            {
-                fail(format!(
-                    "it would not fit in memory: it needs a node with {} MiB to spare",
-                    bytes.div_ceil(1 << 20)
-                ));
+        let Some(bytes) = circuit.input.map(|it| it.owner_bytes) else {
+            if now_ms >= job.deadline_ms() {
+                decisions.fail(fence, "it was not uploaded in time".into());
             }
-            Some(bytes) => waiting.push((job, bytes, fence)),
+            continue;
+        };
+        let vacancy = |hindrance| Vacancy {
+            fence,
+            bytes,
+            hindrance,
+        };
+        if let Some(owner) = circuit.owner.filter(is_at_work) {
+            match planner.progress.hindrance(state, (owner, id), now_ms) {
+                Some(it) if planner.progress.may_move(id, now_ms) => {
+                    vacancies.push(vacancy(Some(it)))
+                }
+                hindrance => decisions.hold(state, id, hindrance),
+            }
+        } else if most_bytes.is_some_and(|most| most < bytes) && circuit.epoch <= UPLOADED_EPOCH {
+            let mebibytes = bytes.div_ceil(1 << 20);
+            let need = format!("it needs a node with {mebibytes} MiB to spare");
+            decisions.fail(fence, format!("it would not fit in memory: {need}"));
+        } else {
+            vacancies.push(vacancy(None));
         }
     }
-    if waiting.is_empty() {
-        return commands;
+    if !vacancies.is_empty() {
+        decisions.fill(state, vacancies, planner, now_ms);
+    }
+    decisions
+}
+
+impl Decisions {
+    fn fail(&mut self, fence: Fence, reason: String) {
+        (self.commands).push(Command::Finish(fence, Ending::Failed(reason)));
     }
 
-    waiting.sort_by_key(|&(job, bytes, _)| {
-        (
-            Reverse(job.submission.priority),
-            job.deadline_ms(),
-            Reverse(bytes),
-        )
-    });
-    let mut nodes = candidates(state);
-    nodes.retain(|it| !spared.contains(&it.id));
-    for (_, bytes, fence) in waiting {
-        // An owner's checking grows with its size, so this spreads the work too.
-        let mut roomy = Vec::from_iter(nodes.iter_mut().filter(|it| it.has_room(bytes)));
-        if roomy.iter().any(|it| !slow.contains(&it.id)) {
-            roomy.retain(|it| !slow.contains(&it.id));
-        }
-        // One death should not take both an owner and a steward.
-        let regions =
-            &state.jobs()[&fence.circuit.job].circuits[fence.circuit.place as usize].regions;
-        let first_seats = regions
-            .iter()
-            .filter_map(|it| state.groups().get(it)?.seats.first());
-        let stewards = BTreeSet::from_iter(first_seats.map(|it| it.node));
-        if roomy.iter().filter(|it| !stewards.contains(&it.id)).count() > 1 {
-            roomy.retain(|it| !stewards.contains(&it.id));
-        }
-        // The idlest may be the one that has just resigned, so successive owners take turns among a few.
-        if let Some(turn) = (fence.epoch as usize / 2).checked_rem(roomy.len().min(ALTERNATES)) {
-            let (_, node, _) = roomy.select_nth_unstable_by_key(turn, |it| {
-                (it.owner_bytes, Reverse(it.free_bytes), it.id)
-            });
-            node.free_bytes -= bytes;
-            node.owner_bytes += bytes;
-            commands.push(Command::Assign(fence, node.id));
+    /// Notes what holds up a circuit that keeps its owner, which may have a `hindrance`.
+    fn hold(&mut self, state: &State, id: CircuitId, hindrance: Option<Holdup>) {
+        let holdup = lack_of_replicas(state, id).or(hindrance);
+        self.holdups.extend(holdup.map(|it| (id, it)));
+    }
+
+    fn fill(&mut self, state: &State, mut vacancies: Vec<Vacancy>, planner: &Planner, now_ms: u64) {
+        vacancies.sort_by_key(|it| {
+            let job = &state.jobs()[&it.fence.circuit.job];
+            let priority = Reverse(job.submission.priority);
+            (priority, job.deadline_ms(), Reverse(it.bytes))
+        });
+        let mut nodes = candidates(state);
+        nodes.retain(|it| !planner.spared.contains(&it.id));
+        let (steady, has_nodes) = (SteadyRoom::of(state, &nodes), !nodes.is_empty());
+        for vacancy in vacancies {
+            let (fence, id, bytes) = (vacancy.fence, vacancy.fence.circuit, vacancy.bytes);
+            if let Some(node) = choose(state, &vacancy, &mut nodes, (planner, &steady), now_ms) {
+                node.free_bytes -= bytes;
+                node.owner_bytes += bytes;
+                self.commands.push(Command::Assign(fence, node.id));
+                self.moved.extend(vacancy.hindrance.map(|_| id));
+            } else if vacancy.hindrance.is_some() {
+                self.hold(state, id, vacancy.hindrance);
+            } else {
+                let holdup = match has_nodes {
+                    true => Holdup::NoRoom(bytes),
+                    false => Holdup::NoNode,
+                };
+                // Until then it is finished as soon as a node can take it.
+                match now_ms.saturating_sub(state.jobs()[&id.job].deadline_ms()) {
+                    ..RETENTION_MS => self.holdups.push((id, holdup)),
+                    _ => self.fail(fence, format!("a week after its deadline, {holdup}")),
+                }
+            }
         }
     }
-    commands
+}
+
+/// The best of `nodes` for `vacancy`. A hindered owner gives way only to one that is not.
+fn choose<'a>(
+    state: &State,
+    vacancy: &Vacancy,
+    nodes: &'a mut [Candidate],
+    (planner, steady): (&Planner, &SteadyRoom),
+    now_ms: u64,
+) -> Option<&'a mut Candidate> {
+    let Fence { circuit: id, epoch } = vacancy.fence;
+    let mut roomy = Vec::from_iter(nodes.iter_mut().filter(|it| it.has_room(vacancy.bytes)));
+    let least = usize::from(vacancy.hindrance.is_none());
+    prefer(&mut roomy, least, |it| {
+        (planner.progress.hindrance(state, (it.id, id), now_ms)).is_none()
+    });
+    prefer(&mut roomy, 1, |it| !planner.slow.contains(&it.id));
+    // Two, since one alone may be the one that has just resigned.
+    prefer(&mut roomy, 2, |it| steady.admits(it, vacancy.bytes));
+    // One death should not take both an owner and a steward.
+    let regions = state.circuit(id).ok()?.regions.iter();
+    let first_seats = regions.filter_map(|it| state.groups().get(it)?.seats.first());
+    let stewards = BTreeSet::from_iter(first_seats.map(|it| it.node));
+    prefer(&mut roomy, 2, |it| !stewards.contains(&it.id));
+    // The idlest may be the one that has just resigned, so successive owners take turns among a few.
+    let turn = (epoch as usize / 2).checked_rem(roomy.len().min(ALTERNATES))?;
+    // An owner's checking grows with its size, so this spreads the work too.
+    roomy.select_nth_unstable_by_key(turn, |it| (it.owner_bytes, Reverse(it.free_bytes), it.id));
+    Some(roomy.swap_remove(turn))
 }

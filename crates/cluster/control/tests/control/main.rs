@@ -10,6 +10,7 @@ mod format;
 mod members;
 mod pieces;
 mod placement;
+mod progress;
 mod properties;
 mod repair;
 mod workers;

@@ -244,6 +244,11 @@ impl Client {
         }
     }
 
+    /// Calls `node`, so that it is [unreached](Client::unreached) if it does not answer.
+    pub async fn ping(&self, node: &NodeName) -> Result<(), Error> {
+        self.call(node, Call::Ping).await.map(drop)
+    }
+
     /// What `node` says about itself.
     pub async fn status(&self, node: &NodeName) -> Result<NodeStatus, Error> {
         match self.call(node, Call::Status).await? {

@@ -24,7 +24,7 @@ use crate::{Error, GroupSpec, NodeName};
 
 /// How often a request that has no answer looks whether its group's seats have moved.
 const LOOK_GAP: Duration = Duration::from_millis(250);
-/// How often one process asks others for one group's seats, and how long it waits for either kind of answer.
+/// How often one process asks others for one group's seats, and how long it then waits. Control never gets longer.
 const SEARCH_GAP: Duration = Duration::from_secs(1);
 /// Past this many groups all are forgotten, and found again as they are needed.
 const MAX_GROUPS: usize = 1 << 16;
@@ -229,7 +229,7 @@ impl Client {
         let calls = group
             .replicas
             .iter()
-            .map(|node| client.seating_at(node, group.id));
+            .map(|node| self.seating_at(node, group.id));
         let (mut told, mut last) = (Vec::new(), Error::Deleted);
         for answer in without_stragglers(calls, 1).await {
             match answer {
@@ -313,7 +313,8 @@ impl Client {
     /// Asks for the seats of `group`, unless this process has just done so, and returns the latest known.
     pub async fn refresh(&self, group: &GroupSpec) -> Result<GroupSpec, Error> {
         let is_due = self.has_cluster() && self.shared.seats.takes_turn(group.id);
-        match is_due && self.seating(group).await == Err(Error::Deleted) {
+        let hasty = self.with_patience(self.patience.min(SEARCH_GAP));
+        match is_due && hasty.seating(group).await == Err(Error::Deleted) {
             true => Err(Error::Deleted),
             false => Ok(self.current(group)),
         }

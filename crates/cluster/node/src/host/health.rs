@@ -86,7 +86,9 @@ impl Host {
         let holds_any = !(status.groups.is_empty() && status.stopped.is_empty());
         status.disk_fault = self.disk_fault(holds_any);
         if let Some(service) = self.service() {
-            let busy: u32 = service.activity().threads.iter().map(|it| it.1).sum();
+            let activity = service.activity();
+            let busy: u32 = activity.threads.iter().map(|it| it.1).sum();
+            status.hindrances = activity.hindrances;
             status.readings = service.readings();
             status.readings.push(Reading::gauge(
                 "busy_workers",

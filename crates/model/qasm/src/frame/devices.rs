@@ -66,9 +66,12 @@ impl<G: Gates> Program<G> {
 
     /// Its pairs, if it names hardware qubits or [may have been routed](Coupling::if_routed).
     pub fn coupling_if_routed(&self) -> Option<Coupling> {
+        let has_wide_gate = self.frame.findings.has_wide_gate;
         match self.frame.has_hardware_qubits() {
             true => Some(Coupling::of_circuit(&self.circuit)),
-            false => Coupling::if_routed(&self.circuit, self.frame.findings.has_wide_gate),
+            // The pairs that are left beside such gates may well look like a device's.
+            false if has_wide_gate && !self.frame.kept_gates().is_empty() => None,
+            false => Coupling::if_routed(&self.circuit, has_wide_gate),
         }
     }
 }

@@ -7,6 +7,7 @@ use regraft_circuit::{Circuit, Coupling};
 
 use super::{Bodies, Findings, Frame, Manner, Texts, WrittenCounts};
 use crate::dialect::{Dialect, Preamble};
+use crate::kept_gates::KeptGates;
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
 use crate::split::Split;
@@ -16,7 +17,7 @@ use crate::version::Version;
 /// its end, and the third the manner and the findings. The fourth is the third for one that
 /// [is spelt](Findings::is_spelt). The fifth is the third, and then whether it is spelt, the preamble
 /// and the phased qubits. The sixth is the fifth, and then what has been [split](Split). The seventh
-/// is the sixth, and then the [`Bodies`].
+/// is the sixth, and then the [`Bodies`]. The eighth is the seventh, and then the [`KeptGates`].
 const PLAIN_FORMAT: u8 = 1;
 const MANNERED_FORMAT: u8 = 2;
 const FULL_FORMAT: u8 = 3;
@@ -24,12 +25,15 @@ const SPELT_FORMAT: u8 = 4;
 const PREAMBLE_FORMAT: u8 = 5;
 const SPLIT_FORMAT: u8 = 6;
 const BODIES_FORMAT: u8 = 7;
+const KEEPING_FORMAT: u8 = 8;
 
 impl Frame {
     /// The oldest format that can hold the frame.
     fn format(&self) -> u8 {
         let manner = &self.manner;
-        if self.bodies != Bodies::default() {
+        if !manner.kept_gates.is_empty() {
+            KEEPING_FORMAT
+        } else if self.bodies != Bodies::default() {
             BODIES_FORMAT
         } else if manner.split != Split::default() {
             SPLIT_FORMAT
@@ -76,12 +80,15 @@ impl Frame {
             put_registers(out, &self.bodies.formals);
             out.push(self.bodies.are_refused.into());
         }
+        if format >= KEEPING_FORMAT {
+            out.push(self.manner.kept_gates.bits());
+        }
     }
 
     /// Reads what [`Frame::encode`] wrote.
     pub fn decode(reader: &mut Reader) -> Result<Frame, DecodeError> {
         let format = reader.byte()?;
-        if !(PLAIN_FORMAT..=BODIES_FORMAT).contains(&format) {
+        if !(PLAIN_FORMAT..=KEEPING_FORMAT).contains(&format) {
             return Err(DecodeError::Invalid("a frame of an unknown version"));
         }
         let version = one_of(reader, [Version::Two, Version::Three])?;
@@ -113,6 +120,10 @@ impl Frame {
         if format >= BODIES_FORMAT {
             bodies.formals = read_registers(reader)?;
             bodies.are_refused = one_of(reader, [false, true])?;
+        }
+        if format >= KEEPING_FORMAT {
+            manner.kept_gates = KeptGates::from_bits(reader.byte()?)
+                .ok_or(DecodeError::Invalid("an unknown gate to keep"))?;
         }
         let frame = Frame {
             version,

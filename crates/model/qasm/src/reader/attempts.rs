@@ -13,6 +13,7 @@ use crate::body::KEEPING_MARK;
 use crate::era::Era;
 use crate::error::{QasmError, Result};
 use crate::integers::Integers;
+use crate::kept_gates::KeptGates;
 use crate::lexer::{Cursor, Token, refuse_ambiguous_comments};
 use crate::limits::max_long_angle_bytes;
 use crate::registers::Registers;
@@ -51,6 +52,7 @@ pub(crate) fn read_packing(
     }
     let (stated, minor_version) = header(&mut cursor)?;
     let is_marked = text[..cursor.start()].contains(KEEPING_MARK);
+    let kept_gates = KeptGates::marked_in(source)?;
     let read_as = |version| {
         let widest = match (version, cursor.era) {
             (Version::Three, Era::Current) => Opening::All,
@@ -73,6 +75,7 @@ pub(crate) fn read_packing(
             reader.nameless.clone_from(&nameless);
             reader.values.needed_constants.clone_from(&needed_constants);
             reader.limit_long_angles(most_long_angle_bytes);
+            reader.keep_gates(kept_gates);
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
             let marks = purpose == Purpose::Natives;

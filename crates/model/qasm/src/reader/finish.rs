@@ -104,10 +104,13 @@ impl Reader<'_> {
         };
         let [mut statements, standard_statements] =
             fences.finish((&mut packed, &mut gates), totals);
-        if dialect == Dialect::Braket && !self.scope.defines("cx") {
-            // Lowering leaves such a fence where the library cannot express `cx`.
-            for statement in statements.iter_mut().filter(|it| is_call_of_cx(it)) {
-                *statement = statement.replacen("cx", dialect.spelling("cx"), 1);
+        let kept_gates = self.kept_gates();
+        // Lowering leaves such a fence where the library cannot express `cx`, or the file keeps the gate.
+        for name in std::iter::once("cx").chain(kept_gates.names()) {
+            if dialect == Dialect::Braket && !self.scope.defines(name) {
+                for statement in statements.iter_mut().filter(|it| is_call_of(name, it)) {
+                    *statement = statement.replacen(name, dialect.spelling(name), 1);
+                }
             }
         }
         let texts = Texts {
@@ -156,6 +159,7 @@ impl Reader<'_> {
                 annotations: self.annotations,
                 split: split.unwrap_or_default(),
                 own_names,
+                kept_gates,
             },
             findings,
             bodies,
@@ -216,9 +220,9 @@ impl Reader<'_> {
     }
 }
 
-fn is_call_of_cx(statement: &str) -> bool {
+fn is_call_of(name: &str, statement: &str) -> bool {
     let mut cursor = Cursor::new(statement);
-    cursor.accept_word("cx") && matches!(cursor.peek(), Token::Name | Token::HardwareQubit)
+    cursor.accept_word(name) && matches!(cursor.peek(), Token::Name | Token::HardwareQubit)
 }
 
 fn is_kept_with_a_phase(gate: &Definition, needed: &Gates) -> bool {

@@ -121,6 +121,7 @@ impl<'a> Reader<'a> {
             reader.registers = self.registers.for_another_reading();
         }
         (reader.most_gates, reader.most_calls_in_gate) = (MOST_GATES, MOST_CALLS_IN_GATE);
+        reader.keep_gates(self.kept_gates());
         reader.limit_long_angles(MOST_LONG_ANGLE_BYTES);
         while cursor.start() < beginning_end {
             reader.statement(&mut cursor).ok()?;

@@ -20,11 +20,27 @@ impl Extractor {
     /// The tile avoids open leases as long as they leave a fifth of the circuit free. Cuts can move
     /// only into free gates, so ask for well under an equal share for each worker.
     pub fn lease(&mut self, gates: usize) -> (LeaseId, Tile) {
+        self.cut(gates, false)
+    }
+
+    /// The same from the [free gates](Self::free_gates), however few they are. Such tiles can cover the circuit.
+    pub fn lease_apart(&mut self, gates: usize) -> (LeaseId, Tile) {
+        self.cut(gates, true)
+    }
+
+    /// How many gates no open lease holds.
+    pub fn free_gates(&self) -> usize {
+        self.sweep.free_gates(self.gate_count())
+    }
+
+    fn cut(&mut self, gates: usize, keeps_apart: bool) -> (LeaseId, Tile) {
         let is_worn = self.wear.made.min(self.wear.leased / LAPS_A_LAYOUT) > self.best.graph.len();
         if is_worn && gates < self.gate_count() {
             self.lay_out_again();
         }
-        let cut = self.sweep.lease(&self.best.graph, gates, self.gate_count());
+        let cut = self
+            .sweep
+            .lease(&self.best.graph, gates, self.gate_count(), keeps_apart);
         self.wear.leased += cut.gates;
         let tile = self.tile(&cut.items);
         self.stats.tiles += 1;

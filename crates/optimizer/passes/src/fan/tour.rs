@@ -27,6 +27,10 @@ struct Tours {
 }
 
 impl Stage for Tours {
+    fn pays_at_once(&self) -> bool {
+        true
+    }
+
     fn take(
         &mut self,
         rules: &PassRules,

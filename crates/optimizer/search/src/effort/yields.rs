@@ -19,12 +19,13 @@ pub(crate) enum Method {
     FarScout,
 }
 
-/// A scout's first gains take about this many tries each. A far one spoils what a circuit repeats, so
-/// it waits until the other methods are as slow.
+/// A method that has had no time is taken to need this many tries for a gain.
 const SCOUT_TRIES_A_GAIN: f32 = 4_000.0;
-/// The tries for each gate after which each method joins in. Before the far scout a thorough first
-/// pass has had its turn, whose stages gain more where they apply.
-const LEAST_AGES: [f32; 3] = [0.0, 12.0, 64.0];
+/// A far scout's first gains take about this many. It spoils what a circuit repeats, so it waits until
+/// the other methods are as slow.
+const BRISK_TRIES_A_GAIN: f32 = 500.0;
+/// The tries for each gate after which the scouts join in.
+const LEAST_AGE: f32 = 12.0;
 /// Under a coupling the scouts join in after this, since they gain several times what they do without.
 const COUPLED_AGE: f32 = 3.0;
 /// The tries that walks have to themselves, however small the tile.
@@ -152,10 +153,10 @@ impl Yields {
 
     /// A scout that has earned its turn, or else walks.
     pub fn choose(&self, gates: i64, is_coupled: bool, rng: &mut impl Rng) -> Method {
-        let is_brisk = (self.methods[..2].iter()).any(|it| it.rate() * SCOUT_TRIES_A_GAIN > 1.0);
+        let is_brisk = (self.methods[..2].iter()).any(|it| it.rate() * BRISK_TRIES_A_GAIN > 1.0);
         let is_due = |&method: &Method| {
             let is_held = method == Method::FarScout && self.methods[2].tries == 0.0 && is_brisk;
-            let age = LEAST_AGES[method as usize].max(LEAST_TRIES / gates as f32);
+            let age = LEAST_AGE.max(LEAST_TRIES / gates as f32);
             let has_joined = match is_coupled {
                 true => self.age >= COUPLED_AGE,
                 false => self.age >= age && !is_held,

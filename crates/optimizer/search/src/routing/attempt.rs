@@ -26,8 +26,9 @@ use crate::search::Trial;
 
 /// A region is left alone unless one part in this many of its CNOTs is there for routing.
 const LEAST_ROUTING_PART: usize = 100;
-/// How a region's tries are shared out. Judging plans and proving one take the rest. The beam gets
-/// less where under a third of the gates are there for routing.
+/// With under one part in this many of its gates, routes get less time.
+const USUAL_ROUTING_PART: f32 = 3.0;
+/// How a region's tries are shared out. Judging plans and proving one take the rest.
 const RIVALS_PERCENT: u64 = 35;
 const BEAM_PERCENT: u64 = 50;
 /// The parts of a region's tries that go to rehearsing a route of a narrow beam, and one of a wide beam or the
@@ -121,12 +122,7 @@ impl Attempt {
         );
         let unrouted = Unrouted::new(&circuit, rules.kinds.cnot);
         let cnots = native.gates.iter().filter(|gate| gate.arity() == 2).count();
-        let routing = circuit.gates.len() - unrouted.circuit.gates.len();
-        let is_known = circuit
-            .gates
-            .iter()
-            .all(|gate| rules.face(gate.op.kind, 0).is_some());
-        (circuit.wires > 2 && routing * LEAST_ROUTING_PART > cnots && is_known).then_some(())?;
+        let share = routing_share(&circuit, &unrouted, rules)?;
         let coupling = allowed_pairs(device, tile, &native, nodes);
         let [short, long] = REHEARSAL_PARTS.map(|part| terms.tries / part);
         let may_rehearse = !terms.style.only_refines
@@ -136,17 +132,23 @@ impl Attempt {
         let rehearsal = (searcher.cast().filter(|_| may_rehearse)).and_then(|cast| {
             Rehearsal::new(parts_of(cast, &circuit)?, &device, long, &mut searcher.rng)
         });
+        let beam_percent = [BEAM_PERCENT, 100][usize::from(terms.style.only_refines)];
         let allowance = Allowance {
             rehearsal_tries: rehearsal.is_some().then_some([short, long]),
             rival_tries: terms.tries * RIVALS_PERCENT / 100,
-            beam_tries: terms.tries * BEAM_PERCENT / 100 * (3 * routing).min(nodes.len()) as u64
-                / nodes.len() as u64,
+            beam_tries: (share * (terms.tries * beam_percent / 100) as f32) as u64,
             steps: MOST_STEPS.saturating_sub(ROUTING_STEPS_A_CNOT * cnots),
             is_last: !terms.is_cut,
             is_compiled: terms.is_compiled,
         };
         let plans = match terms.style.only_refines {
-            true => Plans::refining(device, rules.kinds, &unrouted, allowance, searcher)?,
+            true => Plans::rerouting(
+                device,
+                rules.kinds,
+                (&unrouted, terms.style.margin()),
+                allowance,
+                searcher,
+            )?,
             false => Plans::new(device, rules.kinds, &unrouted, allowance, searcher),
         };
         let region = Box::new(Region {
@@ -168,10 +170,10 @@ impl Attempt {
         })
     }
 
-    /// Ends the search as soon as there is a route.
-    pub fn hurry(&mut self) {
+    /// Ends the search as soon as there is a route, or within so many `tries`.
+    pub fn hurry(&mut self, tries: u64) {
         self.rehearsal = None;
-        self.plans.hurry();
+        self.plans.hurry(tries);
     }
 
     /// Does a little more, and gives the attempt back unless it has ended.
@@ -188,7 +190,9 @@ impl Attempt {
             return Ok(self);
         }
         if let Some(mut rehearsal) = self.rehearsal.take() {
-            self.region.rehearsed = rehearsal.advance(meter).map(|it| cnots_of(&it));
+            self.region.rehearsed = rehearsal
+                .advance(&mut searcher.scout, meter)
+                .map(|it| cnots_of(&it));
             self.rehearsal = self.region.rehearsed.is_none().then_some(rehearsal);
             return Ok(self);
         }
@@ -203,7 +207,7 @@ impl Attempt {
         let (region, best) = (&self.region, self.plans.best.as_ref()?);
         let is_too_deep = |parts: &[_]| region.room.as_ref().is_some_and(|it| it.excess(parts) > 0);
         if let Some(flattening) = &mut self.flattening {
-            let parts = flattening.2.advance(meter)?;
+            let parts = flattening.2.advance(&mut searcher.scout, meter)?;
             let (circuit, mut trail, _) = *self.flattening.take()?;
             (!is_too_deep(&parts)).then_some(())?;
             let all = 0..circuit.gates.len();
@@ -229,6 +233,20 @@ impl Attempt {
         self.flattening = Some(Box::new((circuit, trail, sweeps)));
         None
     }
+}
+
+/// The share of the usual time that the route of a circuit is worth. `None` if routing does not know all its gates,
+/// or has too few to remove.
+pub(super) fn routing_share(
+    routed: &Circuit,
+    unrouted: &Unrouted,
+    rules: &RoutingRules,
+) -> Option<f32> {
+    let cnots = routed.gates.iter().filter(|it| it.arity() == 2).count();
+    let routing = routed.gates.len() - unrouted.circuit.gates.len();
+    let is_known = (routed.gates.iter()).all(|gate| rules.face(gate.op.kind, 0).is_some());
+    (routed.wires > 2 && routing * LEAST_ROUTING_PART > cnots && is_known)
+        .then(|| (USUAL_ROUTING_PART * routing as f32 / routed.gates.len() as f32).min(1.0))
 }
 
 /// What a `change` between `rzz` and CNOTs makes of the `circuit` that `trail` leads to.
@@ -284,7 +302,9 @@ impl Region {
             Some(([before, after], own)) => {
                 (self.cnots * i64::from(after) / i64::from(own.max(1)) - i64::from(before)).max(0)
             }
-            None => (self.terms.style.margin * self.cnots as f32) as i64,
+            // Rerouting has kept to the margin itself.
+            None if self.terms.style.only_refines => 0,
+            None => (self.terms.style.margin() * self.cnots as f32) as i64,
         }
     }
 

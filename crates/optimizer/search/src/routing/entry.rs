@@ -95,7 +95,7 @@ impl Entry {
     ) -> Option<Routed> {
         let routed = &mut self.routed;
         if let Some(rehearsal) = &mut self.rehearsal {
-            let parts = rehearsal.advance(meter)?;
+            let parts = rehearsal.advance(&mut searcher.scout, meter)?;
             routed.rehearsed = Some([routed.route.cnots, cnots_of(&parts)]);
             routed.penalty = room.map_or(0, |it| it.penalty(&parts, cnots_of(&parts)));
             return Some(routed.clone());

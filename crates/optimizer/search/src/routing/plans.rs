@@ -10,7 +10,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use regraft_circuit::{Circuit, Coupling};
 use regraft_provers::STEPS_A_TRY;
-use regraft_route::{Device, Kinds, Refinement, Site, Task, Unrouted};
+use regraft_route::{Beam, Device, Kinds, Refinement, Rerouting, Route, Site, Task, Unrouted};
 use regraft_tile::backlog::Trail;
 use regraft_tile::budget::Meter;
 
@@ -37,8 +37,6 @@ const JUDGING_PART: u64 = 30;
 const JUDGING_WIDTHS: [u64; 2] = [2, 64];
 /// Roughly the tries for each gate and unit of width.
 const JUDGING_TRIES_A_GATE: u64 = 4;
-/// Four times the width saves about 3% of the CNOTs up to here, and less beyond.
-const MAX_WIDTH: u64 = 2048;
 /// The share of the beam's tries that refining its route gets instead.
 const REFINING_PERCENT: u64 = 45;
 /// The most work that refining a route gets for each move.
@@ -97,7 +95,25 @@ pub(super) struct Plans {
     entry: Option<(Entry, Option<usize>)>,
     /// Of the best route, with the work that is left for it.
     refinement: Option<(Refinement, u64)>,
+    /// In place of all rounds, if the region keeps its own plan.
+    rerouting: Option<Rerouting>,
     pub best: Option<Routed>,
+}
+
+/// Takes a rerouting a slice further, and returns its route once that is final. It may have to `hurry` to an end
+/// within so many tries.
+pub(super) fn reroute<'a>(
+    rerouting: &'a mut Rerouting,
+    hurry: Option<u64>,
+    meter: &mut Meter<'_>,
+) -> Option<&'a Route> {
+    hurry.inspect(|tries| rerouting.hurry(WORK_A_TRY * tries));
+    let mut work = 0;
+    while work < SLICE_WORK && rerouting.result().is_none() {
+        work += rerouting.advance();
+    }
+    meter.tries += 1 + work / WORK_A_TRY;
+    rerouting.result()
 }
 
 impl Plans {
@@ -135,6 +151,7 @@ impl Plans {
             round: Round::Ladders,
             entry: None,
             refinement: None,
+            rerouting: None,
             best: None,
         };
         this.judge(
@@ -145,11 +162,11 @@ impl Plans {
         this
     }
 
-    /// Keeps the region's own gates and route, and only refines that. `None` if it has no route.
-    pub fn refining(
+    /// Keeps the region's own gates, and gives the beam's tries to [`Rerouting`] them. `None` if it has no route.
+    pub fn rerouting(
         device: Device,
         kinds: Kinds,
-        region: &Unrouted,
+        (region, margin): (&Unrouted, f32),
         allowance: Allowance,
         searcher: &mut Searcher,
     ) -> Option<Self> {
@@ -162,26 +179,25 @@ impl Plans {
             circuit: circuit.clone(),
             trail: Trail::empty(circuit.gates.len()),
         });
-        let mut refinement = Refinement::of_original(
+        let route = region.route(&plan.task, &device)?;
+        let rerouting = Rerouting::new(
             device.clone(),
             plan.task.clone(),
-            region,
+            (route.clone(), margin),
+            WORK_A_TRY * allowance.beam_tries,
             searcher.rng.random(),
-        )?;
-        let route = refinement.route();
-        let work = (WORK_A_TRY * (allowance.rival_tries + allowance.beam_tries))
-            .min(MOST_REFINING_A_MOVE * route.moves.len() as u64);
-        refinement.plan_for(work);
+        );
         Some(Self {
             device,
             kinds,
             goals: region.goals.clone(),
             allowance,
             judging_width: JUDGING_WIDTHS[0],
-            round: Round::Refining,
+            round: Round::Over,
             rivals: Vec::new(),
             entry: None,
-            refinement: Some((refinement, work)),
+            refinement: None,
+            rerouting: Some(rerouting),
             best: Some(Routed {
                 plan,
                 route,
@@ -201,6 +217,13 @@ impl Plans {
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
+        if let Some(rerouting) = &mut self.rerouting {
+            if let Some(route) = reroute(rerouting, None, meter) {
+                self.best.as_mut()?.route = route.clone();
+                self.rerouting = None;
+            }
+            return Some(());
+        }
         if let Some((mut entry, rival)) = self.entry.take() {
             match entry.advance(room, searcher, meter) {
                 Some(routed) => self.rank(routed, rival),
@@ -248,7 +271,7 @@ impl Plans {
             Round::Wide => {
                 let best = self.best.as_ref()?;
                 let tries = self.allowance.beam_tries * (100 - REFINING_PERCENT) / 100;
-                let width = (tries / best.tries_a_width).clamp(1, MAX_WIDTH);
+                let width = (tries / best.tries_a_width).clamp(1, Beam::MAX_WIDTH);
                 let entry = self.enter(best.plan.clone(), Some(width), best.is_backwards, searcher);
                 (self.entry, self.round) = (Some((entry, None)), Round::Refining);
             }
@@ -258,8 +281,9 @@ impl Plans {
         Some(())
     }
 
-    /// Makes the best route final, if there is one. A wide beam that is under way is lost.
-    pub fn hurry(&mut self) {
+    /// Makes the best route final, if there is one, within so many `tries`. A wide beam that is under way is lost.
+    pub fn hurry(&mut self, tries: u64) {
+        (self.rerouting.iter_mut()).for_each(|it| it.hurry(WORK_A_TRY * tries));
         if let Some(best) = &mut self.best {
             if let Some((refinement, _)) = self.refinement.take() {
                 best.route = refinement.route();

@@ -14,6 +14,14 @@ use rustc_hash::FxHashMap;
 /// Earliest first.
 type ByLabel<T> = BinaryHeap<Reverse<(u64, T)>>;
 
+/// How far a region has grown.
+#[derive(Clone, Copy)]
+pub(super) struct Size {
+    pub gates: usize,
+    pub cnots: usize,
+    pub qubits: usize,
+}
+
 /// The first gate of each qubit that has not been swept.
 #[derive(Clone)]
 pub(super) struct Front {
@@ -76,11 +84,11 @@ impl Front {
     }
 
     /// The next region, which is connected, in time order. Also says whether it was cut
-    /// off because it `is_full`, by its gates and qubits.
+    /// off because it `is_full`, by its size.
     pub fn region(
         &mut self,
         graph: &Graph,
-        is_full: impl Fn(usize, usize) -> bool,
+        is_full: impl Fn(Size) -> bool,
     ) -> Option<(Vec<Node>, bool)> {
         let seed = self.earliest(graph)?;
         let mut growth = Growth {
@@ -90,10 +98,15 @@ impl Front {
             blocked: BinaryHeap::new(),
         };
         (graph.wires(seed).iter()).for_each(|&wire| growth.arrive(wire, self.ports[wire as usize]));
-        let mut nodes = Vec::new();
-        while !is_full(nodes.len(), growth.ports.len()) {
+        let (mut nodes, mut cnots) = (Vec::new(), 0);
+        while !is_full(Size {
+            gates: nodes.len(),
+            cnots,
+            qubits: growth.ports.len(),
+        }) {
             if let Some(Reverse((_, node))) = growth.ready.pop() {
                 nodes.push(node);
+                cnots += graph.wires(node).len() - 1;
                 ports(graph, node).for_each(|(port, wire)| growth.arrive(wire, graph.next(port)));
             } else if let Some(Reverse((_, wire))) = growth.blocked.pop() {
                 if !growth.ports.contains_key(&wire) {

@@ -9,7 +9,7 @@ use regraft_circuit::Circuit;
 use regraft_provers::clifford::scouted::{TRIES_A_STEP, for_scout};
 use regraft_provers::clifford::{Cast, Outline};
 use regraft_route::{Device, Move, Route, Site, Task};
-use regraft_scout::{Part, Region, Stretch, Sweeps};
+use regraft_scout::{Part, Region, Scout, Stretch, Sweeps};
 use regraft_tile::budget::Meter;
 
 pub(super) struct Rehearsal(Box<Sweeps>);
@@ -33,9 +33,14 @@ impl Rehearsal {
         Sweeps::new(&region, steps, 1.0, SmallRng::from_rng(rng)).map(|it| Self(it.into()))
     }
 
+    /// Comes to its end within so many more `tries`.
+    pub fn hurry(&mut self, tries: u64) {
+        self.0.hurry((tries as f32 / TRIES_A_STEP) as u64);
+    }
+
     /// Does a little more. Returns the parts that are left once it is over.
-    pub fn advance(&mut self, meter: &mut Meter<'_>) -> Option<Vec<Part>> {
-        meter.tries += (self.0.advance() as f32 * TRIES_A_STEP) as u64;
+    pub fn advance(&mut self, scout: &mut Scout, meter: &mut Meter<'_>) -> Option<Vec<Part>> {
+        meter.tries += (self.0.advance_with(scout) as f32 * TRIES_A_STEP) as u64;
         self.0.is_over().then(|| self.0.finish())
     }
 }

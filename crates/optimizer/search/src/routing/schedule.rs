@@ -1,35 +1,31 @@
 //! When a circuit is routed anew, and how hard.
 //!
-//! Walks and the scout blur the swaps that a lap must find. So the *opening* laps come before them,
-//! for as long as they pay. One more then refines the route that there is, and after that the scout gains
-//! more. See journal/routing.md.
+//! Walks and the scout blur the swaps that a lap must find, so laps come before them. The *opening* laps are
+//! brief, and settle the plan. The lean lap then has most of the time. See journal/lean-laps.md.
 
 use serde::{Deserialize, Serialize};
 
-/// The most of a tile's time that one lap takes, if the last did not pay and otherwise.
-const STAY_SHARES: [f32; 2] = [0.15, 0.35];
-/// The tries for each gate of the first lap. It only shrinks a large tile, which others wait for.
-/// On a small one it goes as far as the second number, since only it sees the gates as they were written.
-const FIRST_TRIES: [f32; 2] = [20.0, 2000.0];
+/// The share of a tile's time that an opening lap takes. One that would have under the second number of tries for
+/// each gate takes more, up to the last share.
+const OPENING_SHARE: f32 = 0.055;
+const USUAL_TRIES: f32 = 700.0;
+const MOST_OPENING_SHARE: f32 = 0.25;
+/// The fewest and the most tries for each gate of an opening lap.
+const OPENING_TRIES: [f32; 2] = [20.0, 4000.0];
+/// Others may wait for the first lap of a larger tile, so that never takes more than its share.
 const SMALL_TILE_GATES: i64 = 45_000;
-/// How many times as thorough as the last an opening lap is: at least, and if another can follow.
-const GROWTH: [f32; 2] = [3.0, 12.0];
-const MOST_TRIES: f32 = 8000.0;
-/// The age at which the refining lap is due, and that of any after it.
+/// Another follows if it can be so many times as thorough, as on the tiles of a crowd.
+const GROWTH: f32 = 3.0;
+/// The share of the time that the lean lap takes, with so many tries for each gate or fewer, and so many or more.
+const LEAN_SHARES: [f32; 2] = [0.3, 0.6];
+const LEAN_TIMES: [f32; 2] = [300.0, 3000.0];
+/// With time for fewer tries for each gate, walks need it more.
+const LEAST_LEAN_TRIES: f32 = 40.0;
+/// The age at which the lean lap is due, and that of any after it.
 const AT_ONCE: f32 = -1.0;
 const NEVER: f32 = f32::MAX;
-/// The refining lap has this share of the tries that walks have had, or the last lap, within these bounds.
-const LATER_SHARE: f32 = 0.3;
-const LATER_TRIES: [f32; 2] = [100.0, 3000.0];
-/// With time for fewer, walks need it more.
-const LEAST_LATER_TRIES: f32 = 40.0;
 /// A lap has paid if it removes one part in this many.
 const PAYING_PART: f32 = 30.0;
-/// After one that has paid, the next is worth having even if it is less thorough: its regions hold more
-/// of the circuit, and have other seams. But walks gain more than a lap with fewer tries for each gate
-/// than this, or than this share of the last one's.
-const LEAST_TRIES_AGAIN: f32 = 150.0;
-const LEAST_SHARE_AGAIN: f32 = 0.3;
 /// Tiles overlap and shrink, so a lap over this much of a circuit counts as one over all of it.
 const WHOLE: f32 = 0.95;
 /// Walks take more off another router's output than off ours, which has merged its swaps already. So
@@ -40,10 +36,17 @@ const MARGIN: f32 = 0.05;
 #[derive(Clone, Copy)]
 pub(crate) struct Style {
     pub tries_a_gate: f32,
-    /// Whether it only refines the route that there is. After walks no new one would beat that.
+    /// Whether it is the lean lap, which keeps the plan that there is.
     pub only_refines: bool,
+    /// Whether no lap has paid, so that the gates and their route are still the input's.
+    pub is_foreign: bool,
+}
+
+impl Style {
     /// What a new route must remove, as a share of the CNOTs.
-    pub margin: f32,
+    pub fn margin(self) -> f32 {
+        if self.is_foreign { MARGIN } else { 0.0 }
+    }
 }
 
 /// How far the routing of a circuit has come. It is part of the circuit's [`Effort`](crate::Effort).
@@ -67,6 +70,7 @@ pub(crate) struct Schedule {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Outcome {
     tries_a_gate: f32,
+    /// Whether it or an earlier lap has.
     has_paid: bool,
 }
 
@@ -98,39 +102,35 @@ impl Schedule {
     /// have `stay` more tries. Walks have had `age` for each gate.
     pub fn next_lap(&mut self, gates: i64, stay: u64, age: f32) -> Option<Style> {
         self.is_due(age).then_some(())?;
-        let has_paid = self.last.map(|last| last.has_paid);
-        let share = STAY_SHARES[usize::from(has_paid != Some(false))];
-        let most = (share * stay as f32 / gates.max(1) as f32).min(MOST_TRIES);
+        let time = stay as f32 / gates.max(1) as f32;
+        let least = match self.last {
+            None if gates > SMALL_TILE_GATES => 0.0,
+            _ => USUAL_TRIES.min(MOST_OPENING_SHARE * time),
+        };
+        let opening = (OPENING_SHARE * time)
+            .max(least)
+            .clamp(OPENING_TRIES[0], OPENING_TRIES[1]);
         let tries = match self.last {
-            None if gates > SMALL_TILE_GATES => Some(FIRST_TRIES[0]),
-            None => Some(most.clamp(FIRST_TRIES[0], FIRST_TRIES[1])),
+            None => Some(opening),
             Some(last) if self.is_opening() => {
-                let [least, next] = GROWTH.map(|growth| growth * last.tries_a_gate);
-                let again = LEAST_TRIES_AGAIN.max(LEAST_SHARE_AGAIN * last.tries_a_gate);
-                (most >= least || last.has_paid && most > again).then_some(
-                    if most > 2.0 * GROWTH[0] * next {
-                        next
-                    } else {
-                        most
-                    },
-                )
+                Some(opening).filter(|&it| it >= GROWTH * last.tries_a_gate)
             }
-            Some(last) => (most >= LEAST_LATER_TRIES).then(|| {
-                (LATER_SHARE * age.max(last.tries_a_gate))
-                    .clamp(LATER_TRIES[0], LATER_TRIES[1])
-                    .min(most)
-            }),
+            Some(_) => {
+                let ample = (time / LEAN_TIMES[0]).log(LEAN_TIMES[1] / LEAN_TIMES[0]);
+                let share =
+                    LEAN_SHARES[0] + (LEAN_SHARES[1] - LEAN_SHARES[0]) * ample.clamp(0.0, 1.0);
+                Some(share * time).filter(|&it| it >= LEAST_LEAN_TRIES)
+            }
         };
         let Some(tries_a_gate) = tries else {
             self.count_lap();
             self.end_phase();
             return self.next_lap(gates, stay, age);
         };
-        let is_foreign = self.is_opening() && has_paid != Some(true);
         Some(Style {
             tries_a_gate,
             only_refines: !self.is_opening(),
-            margin: if is_foreign { MARGIN } else { 0.0 },
+            is_foreign: !self.last.is_some_and(|it| it.has_paid),
         })
     }
 
@@ -155,13 +155,11 @@ impl Schedule {
     fn end_lap(&mut self, Tally { cnots, gain, tries }: Tally) {
         let outcome = Outcome {
             tries_a_gate: (tries / cnots.max(1.0)).round(),
-            has_paid: gain * PAYING_PART > cnots,
+            has_paid: gain * PAYING_PART > cnots || self.last.is_some_and(|it| it.has_paid),
         };
-        // A quick lap does not show what a thorough one could gain.
-        let goes_on = outcome.has_paid || outcome.tries_a_gate <= FIRST_TRIES[0];
         self.count_lap();
         self.last = Some(outcome);
-        if !(self.is_opening() && goes_on) {
+        if !self.is_opening() {
             self.end_phase();
         }
     }
@@ -211,36 +209,41 @@ impl Schedule {
 mod tests {
     use super::*;
 
-    /// The laps of a whole circuit that come before any walk, if the first removes `percent`
-    /// and each other half of what the last did.
-    fn opening(gates: i64, tries_a_gate: u64, mut percent: i64) -> Vec<u64> {
+    /// The tries for each gate of a whole circuit's laps, each with whether it is the lean one.
+    fn laps(gates: i64, tries_a_gate: u64) -> Vec<(u64, bool)> {
         let (mut schedule, mut left) = (Schedule::default(), tries_a_gate);
         let lap = || {
-            let style = schedule
-                .next_lap(gates, left * gates as u64, 0.0)
-                .filter(|it| !it.only_refines)?;
-            schedule.note(style, gates, [percent, 100], true);
-            percent /= 2;
+            let style = schedule.next_lap(gates, left * gates as u64, 0.0)?;
+            schedule.note(style, gates, [10, 100], true);
             let tries = style.tries_a_gate.round() as u64;
             left = left.saturating_sub(tries);
-            Some(tries)
+            Some((tries, style.only_refines))
         };
         std::iter::from_fn(lap).collect()
     }
 
     #[test]
-    fn the_opening_grows_with_the_time_and_goes_on_while_it_pays() {
-        assert_eq!(opening(100_000, 0, 10), [20]);
-        assert_eq!(opening(100_000, 1020, 10), [20, 350, 228]);
-        assert_eq!(opening(100_000, 6260, 10), [20, 240, 2100]);
-        assert_eq!(opening(10_000, 1000, 10), [350, 228]);
-        assert_eq!(opening(10_000, 1 << 40, 10), [2000, 8000, 8000]);
+    fn one_brief_lap_opens_and_the_lean_lap_has_most_of_the_time() {
+        assert_eq!(laps(10_000, 0), [(20, false)]);
+        assert_eq!(laps(10_000, 400), [(100, false), (90, true)]);
+        assert_eq!(laps(10_000, 30_000), [(1650, false), (17_010, true)]);
+        assert_eq!(laps(100_000, 30_000), laps(10_000, 30_000));
     }
 
     #[test]
-    fn the_opening_ends_with_a_thorough_lap_that_has_not_paid() {
-        assert_eq!(opening(100_000, 1 << 40, 0), [20, 240]);
-        assert_eq!(opening(10_000, 1 << 40, 0), [2000]);
+    fn a_large_tile_that_is_short_of_time_opens_with_a_quick_lap() {
+        assert_eq!(laps(100_000, 420)[..2], [(23, false), (99, false)]);
+    }
+
+    #[test]
+    fn a_crowd_that_has_far_more_time_than_the_first_worker_opens_again() {
+        let mut schedule = Schedule::default();
+        let first = schedule.next_lap(100_000, 100_000_000, 0.0).unwrap();
+        schedule.note(first, 100_000, [10, 100], true);
+        for (stay, is_lean) in [(10_000_000, true), (100_000_000, false)] {
+            let style = { schedule }.next_lap(20_000, stay, 0.0).unwrap();
+            assert_eq!(style.only_refines, is_lean);
+        }
     }
 
     #[test]
@@ -258,14 +261,16 @@ mod tests {
 
     #[test]
     fn a_lap_has_paid_by_all_its_tiles_and_not_by_the_last() {
-        let mut shared = Schedule::default();
-        for gain in [30, 0] {
-            let mut worker = Schedule::default();
-            let style = worker.next_lap(500, 1 << 30, 0.0).unwrap();
-            worker.note(style, 500, [gain, 100], false);
-            shared.merge(&worker.report(), 1000);
+        for (gains, margin) in [([30, 0], 0.0), ([0, 4], MARGIN)] {
+            let mut shared = Schedule::default();
+            for gain in gains {
+                let mut worker = Schedule::default();
+                let style = worker.next_lap(500, 1 << 30, 0.0).unwrap();
+                worker.note(style, 500, [gain, 100], false);
+                shared.merge(&worker.report(), 1000);
+            }
+            assert_eq!(shared.next_lap(500, 1 << 30, 0.0).unwrap().margin(), margin);
         }
-        assert!(!shared.is_first() && shared.is_opening());
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use regraft_provers::clifford::Cast;
 
 use super::{Run, Searcher, TileSearch};
-use crate::routing::Lap;
+use crate::routing::{Course, Lap, Schedule, Style};
 
 /// With so many tries for each gate, the first lap comes before most of the first pass.
 const EARLY_LAP_TRIES: u64 = 40;
@@ -11,11 +11,28 @@ const EARLY_LAP_TRIES: u64 = 40;
 const KEPT_AGE: f32 = 50.0;
 /// Several workers could share the next lap over a tile with so many gates.
 const SHARED_TILE_GATES: i64 = 40_000;
+/// A course of sweeps follows a lean lap that has removed one part in this many.
+const REROUTED_PART: i64 = 200;
+
+/// A lap that is under way.
+struct Current {
+    /// The one that it began under.
+    schedule: Schedule,
+    style: Style,
+    /// The two-qubit gates that the tile had when it began.
+    cnots: i64,
+    work: Work,
+}
+
+enum Work {
+    Lap(Box<Lap>),
+    Course(Box<Course>),
+}
 
 /// The routing of a coupled tile that is no trial.
 #[derive(Default)]
 pub(super) struct Laps {
-    current: Option<Box<Lap>>,
+    current: Option<Current>,
     has_lapped: bool,
     /// Whether none may begin before the lease is renewed.
     is_put_off: bool,
@@ -59,6 +76,52 @@ impl TileSearch {
 impl Run<'_, '_> {
     /// Takes the lap that is under way or due a little further. `None` if there is none.
     pub(super) fn route(&mut self) -> Option<()> {
+        let Some(mut current) = self.tile.laps.as_mut()?.current.take() else {
+            return self.begin_lap();
+        };
+        let (draft, searcher, meter) = (&mut self.tile.draft, &mut *self.searcher, &mut self.meter);
+        let goes_on = match &mut current.work {
+            Work::Lap(lap) => lap.advance(draft, searcher, meter).or_else(|| {
+                // Other tiles have more to gain from their first pass and their periods than from sweeps.
+                let gain = current.cnots - draft.cost.two_qubit;
+                let Style {
+                    only_refines,
+                    is_foreign,
+                    ..
+                } = current.style;
+                let is_due = only_refines && !is_foreign && gain * REROUTED_PART > current.cnots;
+                current.work =
+                    Work::Course(is_due.then(|| Course::sweeping(draft, searcher))??.into());
+                Some(())
+            }),
+            Work::Course(course) => course.advance(draft, searcher, meter),
+        };
+        let (laps, gain) = (
+            self.tile.laps.as_mut()?,
+            current.cnots - draft.cost.two_qubit,
+        );
+        if goes_on.is_some() {
+            // Nobody else could take out the swaps that its sweeps have dissolved.
+            laps.is_unclaimed &= gain == 0 || !current.style.only_refines;
+            laps.current = Some(current);
+            return Some(());
+        }
+        let effort = &mut self.tile.effort;
+        effort.routing = current.schedule;
+        (effort.routing).note(
+            current.style,
+            draft.cost.gates,
+            [gain, current.cnots],
+            self.tile.is_whole,
+        );
+        (laps.has_lapped, laps.ended_at) = (true, Some(effort.age()));
+        draft.routing.is_compiled = false;
+        (self.tile.tidying, self.tile.until_tidying) = (None, 0);
+        Some(())
+    }
+
+    /// `None` if none is due.
+    fn begin_lap(&mut self) -> Option<()> {
         let TileSearch {
             draft,
             effort,
@@ -66,38 +129,36 @@ impl Run<'_, '_> {
             is_whole,
             ..
         } = self.tile;
-        let (laps, age) = (laps.as_mut()?, effort.age());
-        let Some(lap) = &mut laps.current else {
-            (!laps.is_put_off).then_some(())?;
-            // The first pass aligns swaps and shortens words, so that a region holds more.
-            let is_ready = draft.routing.is_aligned
-                || self.tile.has_had_first_pass
-                || !effort.routing.is_first();
-            let rules = self.searcher.memory.routing_rules.as_ref()?;
-            let has_time = draft.stay >= EARLY_LAP_TRIES * draft.cost.gates as u64;
-            draft.routing.awaits_lap = !is_ready && has_time;
-            (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
-            effort.routing.is_in_use = true;
-            let mut schedule = effort.routing;
-            let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
-            let goes_on = style.is_some_and(|style| !style.only_refines);
-            let is_kept = laps.ended_at.is_none_or(|then| age > then + KEPT_AGE);
-            (goes_on || is_kept || draft.cost.gates < SHARED_TILE_GATES).then_some(())?;
+        let (laps, age) = (laps.as_mut().filter(|it| !it.is_put_off)?, effort.age());
+        // The first pass aligns swaps and shortens words, so that a region holds more.
+        let is_ready =
+            draft.routing.is_aligned || self.tile.has_had_first_pass || !effort.routing.is_first();
+        let rules = self.searcher.memory.routing_rules.as_ref()?;
+        let has_time = draft.stay >= EARLY_LAP_TRIES * draft.cost.gates as u64;
+        draft.routing.awaits_lap = !is_ready && has_time;
+        (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
+        effort.routing.is_in_use = true;
+        let mut schedule = effort.routing;
+        let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
+        let is_kept = laps.ended_at.is_none_or(|then| age > then + KEPT_AGE);
+        let is_large = draft.cost.gates >= SHARED_TILE_GATES;
+        // A crowd has time for more than this worker does. So its schedule stands until the tile is kept.
+        if is_kept || !is_large {
             effort.routing = schedule;
-            let style = style?;
-            laps.current = Some(Box::new(Lap::new(rules.clone(), draft, style)));
-            laps.is_unclaimed = laps.has_lapped;
-            return Some(());
-        };
-        if lap.advance(draft, self.searcher, &mut self.meter).is_none() {
-            let gain = [lap.cnots - draft.cost.two_qubit, lap.cnots];
-            effort
-                .routing
-                .note(lap.style, draft.cost.gates, gain, *is_whole);
-            (laps.current, laps.has_lapped, laps.ended_at) = (None, true, Some(age));
-            draft.routing.is_compiled = false;
-            (self.tile.tidying, self.tile.until_tidying) = (None, 0);
         }
+        let style = style?;
+        let course = (style.only_refines).then(|| Course::rerouting(draft, style, self.searcher));
+        let work = match course.flatten() {
+            Some(course) => Work::Course(course.into()),
+            None => Work::Lap(Lap::new(rules.clone(), draft, style).into()),
+        };
+        laps.current = Some(Current {
+            schedule,
+            style,
+            cnots: draft.cost.two_qubit,
+            work,
+        });
+        laps.is_unclaimed = laps.has_lapped;
         Some(())
     }
 }

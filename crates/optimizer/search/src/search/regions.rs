@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 
-use rand::RngExt;
+use rand::{Rng, RngExt};
 use regraft_diff::graph::{Node, Port};
+use regraft_extract::partition;
 use regraft_provers::clifford::Cast;
 use regraft_tile::shape::Tokened;
 use rustc_hash::FxHashSet;
@@ -43,7 +44,8 @@ impl Run<'_, '_> {
         length: f32,
     ) -> Option<Vec<Vec<Node>>> {
         let region = match method {
-            Method::FarScout => self.slice(cast, most_gates)?,
+            Method::FarScout if self.tile.draft.is_coupled() => self.slice(cast, most_gates)?,
+            Method::FarScout => self.leg(cast, most_gates)?,
             _ => self.window(cast, most_gates)?,
         };
         let copies = Copies::find(&mut self.placer(), &region);
@@ -73,6 +75,23 @@ impl Run<'_, '_> {
             .then(|| around(tile, anchor, size, rng.random_range(NEAR_DEPTHS), is_known))
     }
 
+    /// All of the tile, or else the next leg of a tour through it. Legs are convex, cut few wires and miss no gate.
+    fn leg(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
+        let (tile, graph) = (&self.tile.draft.tile, &self.tile.draft.tile.graph);
+        let mut all = graph.order();
+        all.retain(|&node| !graph.is_placeholder(node));
+        self.meter.tries += all.len() as u64 / 8;
+        if all.len() > most_gates {
+            let cursor = &mut self.tile.effort.habits.cursor;
+            let leg = next_leg(cursor, all.len(), most_gates, &mut self.searcher.rng);
+            let ends = [leg.start, leg.end, all.len()];
+            let mut legs = partition(&graph.circuit_of(&all), &ends, 0).into_iter();
+            all.retain(|_| legs.next() == Some(1));
+        }
+        all.retain(|&node| cast.sort(tile, node).is_some());
+        from_middle(tile, all)
+    }
+
     /// The gates around one point in time, the nearest first. Slice after slice goes through the tile.
     fn slice(&mut self, cast: Cast, most_gates: usize) -> Option<Vec<Node>> {
         let tile = &self.tile.draft.tile;
@@ -92,6 +111,35 @@ impl Run<'_, '_> {
         *cursor = (*cursor + (nodes.len() as f32 / all.len() as f32).min(0.618)).fract();
         Some(nodes)
     }
+}
+
+/// The places in a tour of `all` gates that the leg at the `cursor` has, which moves on.
+fn next_leg(cursor: &mut f32, all: usize, most: usize, rng: &mut impl Rng) -> Range<usize> {
+    let size = all.div_ceil(all.div_ceil(most.max(1)));
+    let start = ((*cursor * all as f32) as usize).min(all - 1);
+    let end = match start {
+        _ if all - start <= most => all,
+        // So the next tour has other seams.
+        0 => size - rng.random_range(0..=size / 4),
+        _ => start + size,
+    };
+    *cursor = (end as f32 / all as f32).fract();
+    start..end
+}
+
+/// These `gates`, which are in time order, as they are reached from the middle one. Copies can follow that.
+fn from_middle(tile: &Tokened, gates: Vec<Node>) -> Option<Vec<Node>> {
+    let middle = *gates.get(gates.len() / 2)?;
+    let (mut left, mut nodes) = (FxHashSet::from_iter(gates.iter().copied()), Vec::new());
+    for anchor in std::iter::once(middle).chain(gates) {
+        if left.contains(&anchor) {
+            let (mut followed, is_left) = (FxHashSet::default(), |it: &Node| left.contains(it));
+            let part = grow(tile, anchor, usize::MAX, None, &mut followed, is_left);
+            part.iter().for_each(|node| _ = left.remove(node));
+            nodes.extend(part);
+        }
+    }
+    Some(nodes)
 }
 
 /// Up to `size` gates that hang together, whose labels are nearest to the anchor's. They lie on as many
@@ -153,4 +201,27 @@ fn grow(
         frontier.extend(nexts.map(|next| Reverse((distance(next), next))));
     }
     nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+
+    #[test]
+    fn a_tour_misses_no_gate_and_the_next_has_other_seams() {
+        let (mut cursor, mut rng) = (0.0, SmallRng::seed_from_u64(1));
+        let tours = [(); 2].map(|()| {
+            let mut ends = vec![0];
+            while let Some(&end) = ends.last().filter(|&&end| end < 170_000) {
+                let leg = next_leg(&mut cursor, 170_000, 48_000, &mut rng);
+                assert!(leg.start <= end && leg.end > end && leg.len() <= 48_000);
+                ends.push(leg.end);
+            }
+            ends
+        });
+        assert_ne!(tours[0], tours[1]);
+    }
 }

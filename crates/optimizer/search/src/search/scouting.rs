@@ -1,23 +1,25 @@
 //! Sending the scout over a region, and proving what it comes back with.
 
 mod annealing;
+mod borders;
+mod lengths;
+
+use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::Cost;
-use regraft_diff::graph::{Node, Port};
+use regraft_diff::graph::Node;
 use regraft_provers::Proposal;
 use regraft_provers::Propose;
-use regraft_provers::clifford::scouted::{
-    STEPS_A_GAIN, TRIES_A_STEP, for_prover, for_scout, neighbours, steps_left,
-};
-use regraft_provers::clifford::{Cast, Outline};
-use regraft_scout::{Course, Part, Permuting, Region, Stretch, Sweeps, Trek};
-use regraft_tile::draft::Draft;
+use regraft_provers::clifford::Outline;
+use regraft_provers::clifford::scouted::{STEPS_A_GAIN, TRIES_A_STEP, for_prover, steps_left};
+use regraft_scout::{Course, Part, Permuting, Region, Sweeps, Trek, sifted};
 use regraft_tile::instances::Instance;
-use regraft_tile::window::{Cutting, cut_out};
+use regraft_tile::window::cut_out;
 
 use self::annealing::Annealing;
+use self::lengths::Times;
 use super::Run;
 use super::regions::{LEAST_LENGTH, pooled};
 use crate::effort::Method;
@@ -26,20 +28,11 @@ use crate::effort::Method;
 const STAY_SHARE: f32 = 0.85;
 /// A trek wears its gates as so many windows do, and those that it makes inherit that.
 const WEAR: u32 = 8;
-/// Treks are so long that going once over the tile takes this part of the stay. One long trek gains more
-/// than several short ones, and takes one proof.
-const STAY_PART: f32 = 0.82;
-/// The same for a tile of fewer gates that is not all of its circuit. Its seams must move more often.
-const SMALL_STAY_PART: (i64, f32) = (10_000, 0.25);
-/// The least and the most steps that a trek has, for each that its gates have had so far.
-const LENGTHS_AN_AGE: [f32; 2] = [0.5, 24.0];
-/// Under a coupling the longest is so many times that. A short pass there takes nearly as long to prove as the
-/// one that erases it.
-const COUPLED_LENGTH: f32 = 8.0;
-/// Until the tile is old enough for that long one, each pass is this many times shorter than the next.
-const LENGTH_RATIO: f32 = 12.0;
-/// It is shorter too while walks, at their present rate, would remove this share of the CNOTs in its time.
-const WALKERS_SHARE: f32 = 0.2;
+/// Without a coupling a trek has a part of the usual heat between these powers of two. Most circuits lose by
+/// more than a quarter, but molecules gain, and a trek that loses is sifted or dropped.
+const FREE_HEATS: Range<f32> = -3.5..-0.5;
+/// Its proof is then so many times shorter than that of sweeps.
+const FREE_PROOF_PART: usize = 5;
 /// Undoing a permutation takes up to one CNOT for each wire. With these many for each wire, that
 /// freedom never pays for it, and always does.
 const PERMUTING_DEPTHS: [f32; 2] = [2.0, 13.0];
@@ -67,7 +60,7 @@ struct Trekking {
     may_permute: bool,
     /// The region in time order, and then its copies.
     copies: Vec<Vec<Node>>,
-    wires: usize,
+    region: Region,
     cnots: usize,
 }
 
@@ -79,6 +72,7 @@ impl Run<'_, '_> {
         let method = match self.searcher.memory.pass_rules.network.is_some()
             && !tile.draft.is_engaged
             && tile.may_scout
+            && !tile.is_overdue
         {
             true => tile.effort.yields.choose(
                 cost.gates,
@@ -107,18 +101,15 @@ impl Run<'_, '_> {
             0 => self.meter.longest_walk() as f32,
             stay => STAY_SHARE * stay as f32,
         } / TRIES_A_STEP;
-        let age = self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP;
-        let part = match SMALL_STAY_PART {
-            (gates, part) if cost.gates < gates && !self.tile.is_whole => part,
-            _ => STAY_PART,
+        let times = Times {
+            age: self.tile.effort.yields.age * gates_a_cnot / TRIES_A_STEP,
+            stay: self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32,
+            walking_rate: self.tile.effort.yields.walking_rate() * TRIES_A_STEP,
         };
-        let share =
-            part * self.tile.draft.stay as f32 / TRIES_A_STEP / cost.two_qubit.max(1) as f32;
-        let walking = self.tile.effort.yields.walking_rate() * TRIES_A_STEP;
-        let longest = (LENGTHS_AN_AGE[1] * age).min(WALKERS_SHARE / walking);
-        let longest = longest * [1.0, COUPLED_LENGTH][usize::from(may_sweep)];
-        let passes = (share / longest).log(LENGTH_RATIO).ceil();
-        let length = (share / LENGTH_RATIO.powf(passes.max(0.0))).max(LENGTHS_AN_AGE[0] * age);
+        let length = match self.tile.draft.is_coupled() {
+            true => times.of_melting(cost.gates, self.tile.is_whole, may_sweep),
+            false => times.of_trek(method),
+        };
         let most_gates = (most_steps / LEAST_LENGTH * gates_a_cnot) as usize;
         let mut copies = self.regions(
             method,
@@ -135,9 +126,13 @@ impl Run<'_, '_> {
         }
         self.meter.tries += 2 * order.len() as u64;
         let cutting = cut_out(&draft.tile, &copies[0]);
-        let region = region(draft, cast, &copies[0], &cutting)?;
+        let region = borders::region(draft, cast, &copies[0], &cutting)?;
         let cnots = draft.library.gate_set().cost_of(&cutting.circuit).two_qubit as usize;
         (cnots >= 2).then_some(())?;
+        let length = match method == Method::FarScout && region.melts() {
+            true => times.of_melting(cost.gates, self.tile.is_whole, false),
+            false => length,
+        };
         let wanted = pooled(length, copies.len());
         let length = wanted.min(most_steps / cnots as f32);
         let open = region
@@ -149,6 +144,10 @@ impl Run<'_, '_> {
         // One that is shorter than earlier treks must not melt what they have found.
         let mut course = Course::new((length * cnots as f32) as u64, cnots);
         course.heat *= length / wanted * rng.random_range(0.6..1.3);
+        course.opening_heat = length / wanted;
+        if region.neighbours.is_none() {
+            course.heat *= rng.random_range(FREE_HEATS).exp2();
+        }
         course.is_plain =
             (method == Method::FarScout || rng.random_bool(PLAIN)) && region.neighbours.is_none();
         let may_permute = depth > rng.random_range(PERMUTING_DEPTHS[0]..PERMUTING_DEPTHS[1]);
@@ -170,7 +169,7 @@ impl Run<'_, '_> {
             },
             may_permute,
             copies,
-            wires: region.wires.len(),
+            region,
             cnots,
         };
         let task = Task::Trekking(Box::new(trekking));
@@ -190,7 +189,8 @@ impl Run<'_, '_> {
             Task::Trekking(mut trekking) => {
                 let stay = self.tile.draft.stay;
                 if stay > 0 {
-                    trekking.trek.hurry(steps_left(stay, trekking.cnots));
+                    let part = (trekking.region.neighbours.as_ref()).map_or(FREE_PROOF_PART, |_| 1);
+                    trekking.trek.hurry(steps_left(stay, trekking.cnots / part));
                 }
                 let steps = trekking.trek.advance(&mut self.searcher.scout);
                 self.meter.tries += (steps as f32 * TRIES_A_STEP) as u64;
@@ -222,10 +222,16 @@ impl Run<'_, '_> {
             mut trek,
             may_permute,
             mut copies,
-            wires,
+            region,
             cnots,
         } = trekking;
-        let (parts, is_far) = (trek.finish(), method == Method::FarScout);
+        let (mut parts, is_far) = (trek.finish(), method == Method::FarScout);
+        let wires = region.wires.len();
+        // A patch may leave others on permuted wires, which a coupling would not allow.
+        if region.neighbours.is_none() {
+            self.meter.tries += parts.len() as u64;
+            parts = sifted(&region, parts);
+        }
         let left = parts
             .iter()
             .filter(|part| matches!(part, Part::Entangler(..)));
@@ -271,33 +277,4 @@ impl Run<'_, '_> {
         }
         Some(Task::Placing(wins, copies))
     }
-}
-
-/// What the scout needs to know of `nodes`, which are in the order of their labels.
-fn region(draft: &Draft, cast: Cast, nodes: &[Node], cutting: &Cutting) -> Option<Region> {
-    let (tile, circuit) = (&draft.tile, &cutting.circuit);
-    let label = |node: &Node| tile.graph.label(*node);
-    // A path between two of its gates stays within their labels.
-    let span = label(nodes.first()?)..=label(nodes.last()?);
-    let bound = |port: Port, forwards| {
-        let outside = tile.beside(port, forwards)?.node();
-        Some(label(&outside)).filter(|label| span.start() < label && label < span.end())
-    };
-    let stretch = |&(first, last): &(Port, Port)| Stretch {
-        after: bound(first, false),
-        before: bound(last, true),
-    };
-    let times = nodes
-        .iter()
-        .filter(|&&node| cast.sort(tile, node).is_some_and(|sort| !sort.is_local()));
-    let parts = Outline::of(cast, circuit)
-        .ok()?
-        .parts
-        .into_iter()
-        .map(for_scout);
-    Some(Region {
-        wires: cutting.ends.iter().map(stretch).collect(),
-        parts: times.map(label).zip(parts).collect(),
-        neighbours: neighbours(draft, circuit, nodes),
-    })
 }

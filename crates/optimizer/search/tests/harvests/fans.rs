@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use regraft_circuit::Gate;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, cx, disturb, gadget, h, rz};
+use crate::circuits::{EIGHTH, circuit, cx, disturb, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// A Fourier transform with arbitrary angles, in which each qubit reaches `reach` others.
@@ -56,6 +56,29 @@ fn a_ladder_whose_columns_do_not_fit_in_one_rewrite_is_joined_from_its_first_row
     let most = judge.cost().two_qubit / 2 + 180 + 10;
     judge.first_pass();
     assert!(judge.cost().two_qubit <= most, "{:?}", judge.cost());
+}
+
+#[test]
+fn a_sprint_leaves_merges_that_free_no_cx_for_the_fans() {
+    // As a compiler writes a Fourier transform: each phase leaves a rotation on both of its wires.
+    let row = |target: u32| {
+        let phase = move |control: u32| {
+            let turns = EIGHTH >> (control - target);
+            let [open, turn, close] = gadget(turns.wrapping_neg(), control, target);
+            [rz(turns, control), open, turn, close, rz(turns, target)]
+        };
+        std::iter::once(h(target)).chain((target + 1..target + 13).flat_map(phase))
+    };
+    let mut judge = Judge::new(circuit((0..300).flat_map(row)));
+    let (before, mut searcher) = (judge.cost(), Searcher::new(memory(), 1));
+    let mut search = judge.open(&mut searcher);
+    search.allow_stay(3 * before.gates as u64);
+    judge.take(&search.run(&mut searcher, tries(3 * before.gates as u64)));
+    let after = judge.cost();
+    assert!(
+        4 * after.two_qubit < 3 * before.two_qubit,
+        "{after:?} of {before:?}"
+    );
 }
 
 #[test]

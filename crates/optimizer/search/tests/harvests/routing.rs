@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
-use regraft_search::Searcher;
+use regraft_search::{Searcher, Stages};
 
 use crate::circuits::{EIGHTH, circuit, cx, disguised, gadget, h, random, rz, x};
 use crate::judge::{Judge, memory, tries};
@@ -363,4 +363,86 @@ fn a_region_that_runs_late_takes_the_best_route_so_far() {
     };
     let [late, in_time] = [STAY / 4, STAY / 2].map(tries_to_route);
     assert!(4 * late < 3 * in_time, "{late} and {in_time} tries");
+}
+
+/// Rounds of gadgets on random pairs, which commute, each with a layer of rotations that do not.
+fn layers(wires: u32, rounds: usize, seed: u64) -> Circuit {
+    let (mut rng, mut gates) = (SmallRng::seed_from_u64(seed), Vec::new());
+    for _ in 0..rounds {
+        for _ in 0..2 * wires {
+            let first = rng.random_range(0..wires);
+            let second = (first + rng.random_range(1..wires)) % wires;
+            gates.extend(gadget(rng.random(), first, second));
+        }
+        gates.extend((0..wires).flat_map(|it| [h(it), rz(rng.random(), it), h(it)]));
+    }
+    circuit(gates)
+}
+
+/// Searches a whole circuit that has a `stay`, until its laps are over. Returns the checked cost after each
+/// harvest that has gained, with the tries until then.
+fn through_laps((input, coupling): (Circuit, Coupling), stay: u64) -> Vec<(u64, i64)> {
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let (mut search, mut stages) = (judge.open(&mut searcher), Stages::default());
+    let (mut spent, mut costs) = (0, Vec::new());
+    search.set_whole(true);
+    while !stages.0.contains_key("walks") {
+        search.allow_stay(stay.saturating_sub(spent));
+        let harvest = search.run(&mut searcher, tries(10_000));
+        judge.take(&harvest);
+        stages.add(&harvest.stages);
+        spent += harvest.tries;
+        if harvest
+            .stages
+            .0
+            .get("routing")
+            .is_some_and(|it| it.gain > 0)
+        {
+            costs.push((spent, judge.cost().two_qubit));
+        }
+    }
+    assert!(stages.0.values().all(|work| work.unproved == 0));
+    costs
+}
+
+#[test]
+fn sweeps_are_saved_before_a_long_rerouting_which_then_replaces_them() {
+    const STAY: u64 = 8_000_000;
+    let costs = through_laps(routed(&layers(30, 3, 1), 6), STAY);
+    let [(_, routed), (early, swept), (late, rerouted)] = costs[..] else {
+        panic!("{costs:?}");
+    };
+    assert!(swept < routed * 95 / 100 && rerouted < swept, "{costs:?}");
+    assert!(early < STAY / 3 && late > STAY / 2, "{costs:?}");
+}
+
+#[test]
+fn a_tile_too_large_for_one_proof_is_swept_region_by_region_before_any_walk() {
+    let costs = through_laps(routed(&layers(36, 36, 1), 6), 10_000_000);
+    let [.., (_, routed), (_, half), (_, swept)] = costs[..] else {
+        panic!("{costs:?}");
+    };
+    assert!(
+        half < routed * 97 / 100 && swept < half * 97 / 100,
+        "{costs:?}"
+    );
+}
+
+#[test]
+fn a_large_chain_that_has_no_swaps_is_not_swept_before_its_first_pass() {
+    const STAY: u64 = 100_000_000;
+    let step = |at: u64| {
+        let couplings = (1..40).flat_map(move |it| gadget(EIGHTH / 3 + at, it - 1, it));
+        couplings.chain((0..40).flat_map(move |it| [h(it), rz(EIGHTH / 5 + at, it), h(it)]))
+    };
+    let input = circuit((0..140).flat_map(step));
+    let coupling = Coupling::of_circuit(&input);
+    let judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.set_whole(true);
+    search.allow_stay(STAY);
+    let stages = search.run(&mut searcher, tries(STAY / 100)).stages.0;
+    assert!(stages.contains_key("phase_folding"), "{stages:?}");
 }

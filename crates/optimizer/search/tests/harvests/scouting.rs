@@ -50,6 +50,17 @@ fn the_scout_gains_on_layers_of_phases_and_they_come_back_equal() {
 }
 
 #[test]
+fn a_worker_that_is_overdue_begins_no_trek() {
+    for is_overdue in [false, true] {
+        let mut searcher = Searcher::new(memory(), 1);
+        let mut search = Judge::new(qaoa(12, &[1, 2, 5], 3)).open(&mut searcher);
+        search.set_overdue(is_overdue);
+        let stages = search.run(&mut searcher, tries(1_500_000)).stages.0;
+        assert_eq!(stages.keys().any(|it| it.ends_with("scout")), !is_overdue);
+    }
+}
+
+#[test]
 fn periods_are_searched_once_for_all_between_fences() {
     for rounds in [5, 18] {
         let mut input = qaoa(11, &[1, 3], rounds);

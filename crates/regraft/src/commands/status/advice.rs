@@ -24,14 +24,14 @@ pub struct Advice {
     pub is_pressing: bool,
 }
 
-fn pressing(text: String) -> Advice {
+pub fn pressing(text: String) -> Advice {
     Advice {
         text,
         is_pressing: true,
     }
 }
 
-fn remark(text: String) -> Advice {
+pub fn remark(text: String) -> Advice {
     Advice {
         text,
         is_pressing: false,
@@ -53,6 +53,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
             job.escape_debug()
         ))
     }));
+    all.extend(super::holdups::advice(survey));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
     all.extend(on_spares(survey));

@@ -22,6 +22,8 @@ pub enum State {
     Recovering,
     /// It has all that it should hold, but its disk can take nothing more.
     Full,
+    /// It answers, but its disk or its processor does next to no work.
+    Stalled,
     Draining,
     Drained,
     Down,
@@ -34,6 +36,7 @@ impl fmt::Display for State {
             Self::Stale => "stale",
             Self::Recovering => "recovering",
             Self::Full => "full",
+            Self::Stalled => "stalled",
             Self::Draining => "draining",
             Self::Drained => "drained",
             Self::Down => "down",
@@ -115,7 +118,9 @@ fn judge(
     is_voter: bool,
 ) -> (State, Option<String>) {
     let recovering = |cause| (State::Recovering, Some(cause));
-    if let Some((id, cause)) = node.stopped.first_key_value() {
+    if let Some(stall) = node.hindrances.stall {
+        (State::Stalled, Some(stall.to_string()))
+    } else if let Some((id, cause)) = node.stopped.first_key_value() {
         recovering(format!("its replica of {id} has stopped: {cause}"))
     } else if let Some(cause) = &node.control.obstacle
         && !node.groups.iter().any(|it| it.stale)

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use regraft_control::{Job, Node, Refusal, Seated, Seating};
+use regraft_control::{Job, JobSummary, Node, Refusal, Seated, Seating};
 use regraft_controller::{Link, Overview};
 use regraft_node::{Client, Cluster, Error, GroupStatus, NodeName};
 use regraft_store::GroupId;
@@ -53,6 +53,8 @@ pub struct Survey {
     places: BTreeMap<String, usize>,
     /// `None` if control has not told them all. The `groups` are then those that the nodes hold.
     pub jobs: Option<Vec<Job>>,
+    /// Those of them in which some circuit does not go on.
+    pub held_jobs: Vec<JobSummary>,
     pub groups: BTreeMap<GroupId, Seating>,
     /// The jobs of which nodes hold a part, and control knows nothing.
     pub unknown_jobs: BTreeSet<String>,
@@ -104,8 +106,12 @@ impl Survey {
         let (nodes, (mut jobs, mut groups)) = tokio::join!(sampling, reading);
         let mut nodes = join_all(nodes.into_iter().map(|it| it.finish(client))).await;
         nodes.retain(|it| !it.is_forgotten || it.samples.is_ok());
-        if let Some(jobs) = &mut jobs {
-            drop_deleted(client, (jobs, &mut groups), &mut nodes).await;
+        let mut held_jobs = Vec::new();
+        if let Some(jobs) = &mut jobs
+            && let Ok(Ok(kept)) = timeout(client.patience(), client.control().jobs()).await
+        {
+            drop_deleted(&kept, (jobs, &mut groups), &mut nodes);
+            held_jobs.extend(kept.into_iter().filter(|it| !it.holdups.is_empty()));
         }
         let mut survey = Self {
             cluster,
@@ -117,6 +123,7 @@ impl Survey {
                 .collect(),
             nodes,
             jobs,
+            held_jobs,
             groups: groups.into_iter().map(|it| (it.group, it)).collect(),
             unknown_jobs: BTreeSet::new(),
             left_to_spares: Vec::new(),
@@ -278,16 +285,13 @@ async fn roll(
         .collect()
 }
 
-/// Leaves out the `jobs` that have been deleted since they were read, and their `groups`.
-async fn drop_deleted(
-    client: &Client,
+/// Leaves out the `jobs` that are no longer `kept`, and their `groups`.
+fn drop_deleted(
+    kept: &[JobSummary],
     (jobs, groups): (&mut Vec<Job>, &mut Vec<Seating>),
     nodes: &mut [Sighting],
 ) {
-    let Ok(Ok(kept)) = timeout(client.patience(), client.control().jobs()).await else {
-        return;
-    };
-    let kept = BTreeSet::from_iter(kept.into_iter().map(|it| it.submission.id));
+    let kept = BTreeSet::from_iter(kept.iter().map(|it| &it.submission.id));
     jobs.retain(|it| kept.contains(&it.submission.id));
     let deleted = groups.extract_if(.., |it| !kept.contains(&it.job_id));
     let deleted = BTreeSet::from_iter(deleted.map(|it| it.group));

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use std::sync::{Condvar, Mutex, PoisonError};
 
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 use regraft_circuit::Cost;
 use regraft_client::manifest::Overrides;
 use regraft_node::memory_limit;
@@ -57,7 +58,7 @@ impl Failure {
 
 impl Entry {
     fn memory_bytes(&self) -> u64 {
-        let sizes = (self.files.iter()).map(|path| path.metadata().map_or(0, |it| it.len()));
+        let sizes = (self.files.iter()).map(|path| regraft_client::text_bytes(path));
         let shares = sizes
             .zip(BYTES_PER_FILE_BYTE)
             .map(|(size, each)| size.saturating_mul(each));
@@ -185,7 +186,9 @@ fn in_turns(
     ];
     let halves = limits.into_iter().flatten().map(|it| it / 2);
     let free_bytes = halves.fold(threads as u64 * BYTES_PER_THREAD, u64::min);
-    let needs = entries.iter().map(|it| it.memory_bytes().min(free_bytes));
+    let needs = entries
+        .par_iter()
+        .map(|it| it.memory_bytes().min(free_bytes));
     let waiting = needs.enumerate().collect();
     let shared = (
         Mutex::new(Queue {

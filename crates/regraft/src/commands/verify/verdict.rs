@@ -8,11 +8,11 @@ use regraft_check::{
     Accepted, LayoutTerms, Lowered, MAX_BRIDGED_PROOFS, ProofError, Verified, compare_regions,
     edition_for, eras_of, judge, library_of, lowering_for, proofs_in,
 };
-use regraft_circuit::{Cost, Directions, FileBytes, SlicedCircuit};
-use regraft_client::{CouplingChoice, LayoutChoice};
+use regraft_circuit::{Cost, Directions, SlicedCircuit};
+use regraft_client::{CouplingChoice, LayoutChoice, bytes_of};
 use regraft_qasm::{
-    Basis, Era, Program, QasmError, SlicedFile, WrittenDirections, ZeroList, read_as_written,
-    read_sliced_as_in,
+    Basis, Era, KeptGates, Program, QasmError, SlicedFile, WrittenDirections, ZeroList,
+    read_as_written, read_sliced_as_in,
 };
 use regraft_rules::{Library, RulesChoice};
 
@@ -24,12 +24,6 @@ pub struct Valid {
     pub has_phase: bool,
     /// Whether it was held to none of a map's directions, since its input goes against one.
     pub drops_directions: bool,
-}
-
-/// A file's bytes, of which few are in memory if they are many. The error names it.
-fn read_file(path: &Path) -> anyhow::Result<FileBytes> {
-    let bytes = std::fs::File::open(path).and_then(FileBytes::of);
-    bytes.with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// A `text` in these `gates`, as the releases of an `era` lowered it.
@@ -48,12 +42,15 @@ pub fn verdict(
     [input, output, proof]: [&Path; 3],
     terms: (&CouplingChoice, LayoutChoice, &ZeroList),
 ) -> anyhow::Result<Result<Valid, ProofError>> {
-    let (file, text) = (read_file(proof)?, read_file(input)?);
+    let (file, text) = (bytes_of(proof)?, bytes_of(input)?);
     // The two ends of a bridge may have been found with different built-in libraries.
     let proofs = proofs_in(&file).take(MAX_BRIDGED_PROOFS);
     let mut libraries = Vec::from_iter(proofs.map(|it| rules.for_proof(library_of(it))));
     libraries.dedup_by_key(|it| it.id());
-    let result = read_file(output)?;
+    let result = bytes_of(output)?;
+    // Whichever gates both files keep whole, a valid proof shows that they are equal.
+    let kept = KeptGates::marked_in(&result).map_err(|it| anyhow!("{}: {it}", output.display()))?;
+    let text = kept.imposed_on(&text)?.unwrap_or(text);
     let circuits = [(input, &*text), (output, &*result)];
     let eras = eras_of(proofs_in(&file).next().unwrap_or_default());
     let by = |library: &Arc<Library>| {

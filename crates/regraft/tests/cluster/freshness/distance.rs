@@ -101,8 +101,7 @@ fn a_final_result_is_fetched_fresh_over_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "a group cannot be exported over a slow link")]
-fn known_issue_a_group_cannot_be_exported_over_a_round_trip_of_over_a_second() {
+fn a_group_is_exported_over_a_round_trip_of_over_a_second() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);
     let (far, mut export) = (far_from(&cluster, Duration::from_millis(550)), regraft());
@@ -113,8 +112,8 @@ fn known_issue_a_group_cannot_be_exported_over_a_round_trip_of_over_a_second() {
         group.field("group"),
     ]);
     export
-        .args(["a.qasm", "b.qasm", "b.proof"])
+        .arg(cluster.path("circuit.qasm"))
+        .args(["b.qasm", "b.proof"])
         .current_dir(&far);
-    let is_exported = export.output().unwrap().status.success();
-    assert!(is_exported, "a group cannot be exported over a slow link");
+    succeed(&mut export);
 }

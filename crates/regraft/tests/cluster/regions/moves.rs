@@ -132,28 +132,6 @@ fn expect_to_go_on_after_three_deaths(
 }
 
 #[test]
-#[should_panic(expected = "the reported gain is lost")]
-fn known_issue_five_of_eight_machines_that_are_destroyed_at_once_take_a_circuits_gain() {
-    let cluster = Cluster::searching(8);
-    let job = Job::start(&cluster);
-    let circuit = job.improves_on(i64::MAX);
-    succeed(&mut cluster.command(&["status", "--wait=1m"]));
-    let doomed = strings(&circuit["replicas"]);
-    cluster.kill_all(&doomed);
-    doomed.iter().for_each(|node| cluster.destroy(node));
-    follow_the_advice(&cluster);
-    let id = circuit["job"].as_str().unwrap();
-    let mut fetch = cluster.command(&["fetch", id, "--json", "--timeout=10s", "--out"]);
-    let fetched = fetch.arg(cluster.path("fetched")).output().unwrap().stdout;
-    let report = serde_json::from_slice::<Value>(&fetched).unwrap_or_default();
-    let after = report["circuits"][0]["after"]["two_qubit"].as_i64();
-    assert!(
-        after.is_some_and(|it| it <= best(&circuit)),
-        "the reported gain is lost"
-    );
-}
-
-#[test]
 fn a_finished_jobs_result_outlives_its_group() {
     let cluster = searching_with_quick_repair(8);
     generate(&cluster, "a.qasm", "20k");

@@ -170,6 +170,12 @@ impl Work {
         crate::Rounds::of(earlier.iter().chain(own.iter()))
     }
 
+    /// Whether it has gain that may be nowhere else.
+    pub fn may_be_sole_holder(&self) -> bool {
+        let checked = &self.following.checked;
+        checked.cost() < checked.input_cost && self.following.is_way_in_doubt()
+    }
+
     pub fn region_gates(&self) -> usize {
         self.following.checked.line().largest_root()
     }
@@ -218,7 +224,9 @@ impl Work {
         Ok(match result.is_last {
             true => Ending::Final(result.cost, result.files),
             false => {
-                let best = self.or_inherited(result);
+                let best = self
+                    .or_parting_copy(tenure, self.or_inherited(result))
+                    .await;
                 Ending::Stale(best.cost, best.files)
             }
         })

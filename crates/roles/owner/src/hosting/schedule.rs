@@ -27,6 +27,13 @@ const REVIEW_PART: u64 = 50;
 /// Likewise for finding the way to peers again.
 const RECONNECTING_PART: u64 = 100;
 
+/// A result is ready so early that a successor would be on time too. That takes this long to be named, and so many
+/// times the writing to read, check and write.
+const TAKEOVER: (u64, u64) = (10_000, 3);
+/// It costs search, so it gets at most one part in so many of the job's time: on a node that stores, and on one that
+/// does not and so may be taken away.
+const TAKEOVER_PARTS: (u64, u64) = (60, 10);
+
 /// What one owner needs. All times are the cluster's.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Load {
@@ -38,6 +45,10 @@ pub(super) struct Load {
     pub least_cutoff_ms: u64,
     /// The whole time of its job.
     pub job_ms: u64,
+    /// When that is over, whatever its own deadline.
+    pub job_end_ms: u64,
+    /// Whether its node stores.
+    pub is_steady: bool,
     /// What it takes of a core and of the network to write and save the result.
     pub writing_ms: u64,
     /// What a small save has taken.
@@ -47,6 +58,19 @@ pub(super) struct Load {
     pub cold_ms: u64,
     /// The gates of its largest region.
     pub region_gates: usize,
+}
+
+impl Load {
+    /// When its result should be final.
+    fn aim_ms(&self) -> u64 {
+        let part = match self.is_steady {
+            true => TAKEOVER_PARTS.0,
+            false => TAKEOVER_PARTS.1,
+        };
+        let takeover_ms = (TAKEOVER.0 + TAKEOVER.1 * self.writing_ms).min(self.job_ms / part);
+        (self.due_ms.saturating_sub(slack_ms(self.job_ms)))
+            .min(self.job_end_ms.saturating_sub(takeover_ms))
+    }
 }
 
 /// The [`Moments`](crate::Moments) of each of `loads`, on a node with so many `cores`.
@@ -65,8 +89,8 @@ pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
             + saves_ms;
         let core = taken_from.iter_mut().max().expect("a node has a core");
         *core = (load
-            .due_ms
-            .saturating_sub(slack_ms(load.job_ms) + reconnecting_ms + saves_ms)
+            .aim_ms()
+            .saturating_sub(reconnecting_ms + saves_ms)
             .min(*core))
         .saturating_sub(load.writing_ms);
         let cutoff_ms = load.least_cutoff_ms.max(*core);
@@ -92,6 +116,8 @@ mod tests {
         Load {
             due_ms,
             job_ms: due_ms,
+            job_end_ms: due_ms,
+            is_steady: true,
             writing_ms,
             save_ms: 10,
             region_gates: 100_000,
@@ -103,6 +129,23 @@ mod tests {
     fn a_usual_circuit_of_a_two_minute_night_is_searched_until_115_s() {
         let [search_end_ms, _, cutoff_ms] = times(&[load(400, 120_000)], 1)[0];
         assert!(search_end_ms >= 115_000 && cutoff_ms + 400 < 119_000);
+    }
+
+    #[test]
+    fn a_long_job_and_a_node_that_may_be_taken_away_leave_time_for_a_successor() {
+        for (job_ms, is_steady, spare_ms) in [
+            (1_200_000, true, 16_000),
+            (1_200_000, false, 16_000),
+            (120_000, true, 2_000),
+            (120_000, false, 12_000),
+        ] {
+            let load = Load {
+                is_steady,
+                ..load(2_000, job_ms)
+            };
+            let [.., cutoff_ms] = times(&[load], 1)[0];
+            assert_eq!(job_ms - cutoff_ms - 2_050, spare_ms, "{load:?}");
+        }
     }
 
     #[test]

@@ -20,6 +20,7 @@ use super::intake::{Dossier, JobCache};
 use super::results::Work;
 use super::schedule::{self, Load};
 use super::splitting::Splitting;
+use super::trials::round_trip_to;
 use crate::owner::{Moments, RETRY, commit};
 
 /// A circuit's epoch rises with its upload, and with its first owner.
@@ -31,6 +32,8 @@ pub(super) const STOPPING_MS: u64 = 7_000;
 /// What is out of reach for this long, and past the deadline, counts as lost. An ending is for good, so
 /// machines have time to start again.
 const LOST_AFTER: Duration = Duration::from_secs(600);
+/// How long a deposed owner keeps its memory to save a copy. Its files may need a successor first.
+const PARTING: Duration = Duration::from_secs(120);
 /// The pause before an owner whose node fails it gives its circuit up. It may get it again.
 const RESIGNING: Duration = Duration::from_secs(1);
 /// Control takes no longer reason for a failure.
@@ -170,6 +173,11 @@ impl Tenure {
             .inspect(|&it| self.set_times(schedule::times(&[it], 1)[0]));
     }
 
+    /// The group of its input and its result, once that is found.
+    pub fn files(&self) -> Option<&FileGroup> {
+        self.files.get()
+    }
+
     pub fn work(&self) -> Option<Arc<Work>> {
         self.work.lock().clone()
     }
@@ -181,6 +189,7 @@ impl Tenure {
             writing_ms: work.writing_ms(),
             cold_ms: regraft_job::link::cluster_grace_ms(&self.node.client),
             region_gates: work.region_gates(),
+            is_steady: self.node.profile.stores,
             ..*self.load.lock()
         })
     }
@@ -273,6 +282,7 @@ impl Tenure {
         let (client, Fence { circuit, epoch }) = (&self.node.client, self.fence);
         let brief = self.brief().await?;
         self.load.lock().job_ms = brief.submission.time_ms;
+        self.load.lock().job_end_ms = (brief.submitted_ms).saturating_add(brief.submission.time_ms);
         let stored = brief.circuit.input.context("it has no input")?.files;
         let files = FileGroup::new(client, self.insist(|| client.locate(stored.group)).await?);
         self.files.get_or_init(|| files.clone());
@@ -352,17 +362,18 @@ impl Tenure {
             node: profile.name.parse().map_err(anyhow::Error::msg)?,
             address: profile.address.clone(),
         };
-        let (note, mut least) = (Note::Owner(circuit.place, address), Duration::MAX);
-        // The first may have to connect, or meet the rush of a job's start.
-        for _ in 0..4 {
-            let began = Instant::now();
-            self.insist(|| files.save_note(&note)).await?;
-            least = least.min(began.elapsed());
+        let (note, began) = (Note::Owner(circuit.place, address), Instant::now());
+        self.insist(|| files.save_note(&note)).await?;
+        let mut least = began.elapsed();
+        // That may have had to connect, or met the rush of a job's start. Saving it again would take no trip at all.
+        for turn in 0.. {
             self.load.lock().save_ms = least.as_millis() as u64;
-            if least < LEAST_CHANGE {
+            if least < LEAST_CHANGE || turn == 4 {
                 break;
             }
-            sleep(self.time_left() / 4).await;
+            sleep(self.time_left() / 4 * turn.min(1)).await;
+            let round_trip = round_trip_to(&self.node.client, &files).await;
+            least = round_trip.map_or(least, |it| least.min(2 * it));
         }
         Ok(())
     }
@@ -389,6 +400,19 @@ impl Tenure {
                 drop(commit(&self.node.client, Command::Finish(self.fence, failure)).await);
             }
         }
+    }
+
+    /// What to do on being deposed, if no successor may be able to follow the way to its best. A recovery
+    /// deposes every owner, just when whole groups may have been lost.
+    pub fn parting_copy(self: &Arc<Self>) -> Option<impl Future<Output = ()> + use<>> {
+        let (work, this) = (
+            self.work().filter(|it| it.may_be_sole_holder())?,
+            self.clone(),
+        );
+        Some(async move {
+            let _its_gain_is_lost_otherwise = timeout(PARTING, work.save_copy(&this)).await;
+            work.discard();
+        })
     }
 
     /// Saves the checked best as a result that is not final.

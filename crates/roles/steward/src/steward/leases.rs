@@ -17,6 +17,8 @@ use regraft_job::protocol::{Beat, Claim, LeaseAsk, LeaseName, LeaseTerms, Progre
 use super::arrivals::Arrivals;
 use super::sizing::{MIN_TILE_GATES, Sizing};
 
+/// A tile for a lap of routing is cut if one part in this many of its gates is free.
+const LEAST_ROUTING_PART: usize = 3;
 /// How long a worker's last diffs have to be saved, and then to reach the extractor.
 const HANDOVER_MS: u64 = 20_000;
 /// A worker is silent for this much longer while a thousand gates reach it.
@@ -70,6 +72,8 @@ pub(super) struct Lease {
     is_starved: bool,
     /// Whether its worker may look for wins with long proofs.
     is_lavish: bool,
+    /// Whether it was cut for a lap of routing, all of which any overlap would lose.
+    is_routing: bool,
     /// The last diff that was reported, until the extractor has it or the time given has passed.
     awaited: Option<(DiffId, u64)>,
 }
@@ -227,8 +231,14 @@ impl Leases {
         (terms, demand): (Sizing, Demand),
         extractor: &Extractor,
     ) -> Decision {
-        let lacks_room =
-            |tiles| !terms.is_first_pass && !extractor.has_room(tiles * terms.tile_gates);
+        let lacks_room = |tiles| match terms.is_routing {
+            _ if terms.is_first_pass => false,
+            // A lap takes most of the time, so it must not leave a fifth of the circuit for later.
+            true if terms.tile_gates < extractor.gate_count() => {
+                LEAST_ROUTING_PART * extractor.free_gates() < terms.tile_gates
+            }
+            _ => !extractor.has_room(tiles * terms.tile_gates),
+        };
         let keeps_apart = || self.keeps_apart(terms, demand, extractor);
         // The whole circuit is cut only once every part of it is back.
         let awaits_parts = terms.tile_gates >= extractor.gate_count()
@@ -278,7 +288,7 @@ impl Leases {
     fn keeps_apart(&self, terms: Sizing, demand: Demand, extractor: &Extractor) -> bool {
         let gates = extractor.gate_count();
         ((demand.is_flooded || terms.is_rich) && terms.tile_gates < gates)
-            || (self.open.values()).any(|lease| lease.is_outsize(terms, extractor))
+            || (self.open.values()).any(|it| it.is_routing || it.is_outsize(terms, extractor))
             || (self.holders().count() + 1) * terms.tile_gates * 5 <= gates * 4
     }
 
@@ -366,7 +376,10 @@ impl Leases {
             is_whole: terms.tile_gates >= extractor.gate_count(),
             is_fresh: terms.is_fresh,
         };
-        let (id, tile) = extractor.lease(terms.tile_gates);
+        let (id, tile) = match terms.is_routing {
+            true => extractor.lease_apart(terms.tile_gates),
+            false => extractor.lease(terms.tile_gates),
+        };
         self.insert(
             name,
             ask.worker,
@@ -374,6 +387,9 @@ impl Leases {
             granted,
             now_ms,
         );
+        if let Some(lease) = self.open.get_mut(&name) {
+            lease.is_routing = terms.is_routing && !granted.is_whole;
+        }
         (tile, granted)
     }
 
@@ -412,6 +428,7 @@ impl Leases {
                 .then_some(now_ms + STALLED_MS.max(LEASES_ALONE * terms.search_ms)),
             is_starved: false,
             is_lavish: false,
+            is_routing: false,
             awaited: None,
         };
         lease.hear(

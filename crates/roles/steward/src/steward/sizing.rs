@@ -51,7 +51,9 @@ const TIDYING_LEASES: u64 = 4;
 /// and this part of the time left for one that nobody has.
 const FRESH_TILE_SHARE: f64 = 0.5;
 /// A tile that is routed anew must restore its permutation, which a smaller one gains too little for.
-const ROUTING_TILE_GATES: usize = 20_000;
+const ROUTING_TILE_GATES: usize = 14_000;
+/// Such tiles are asked for so much larger than an equal share, so that one for each worker covers the circuit.
+const ROUTING_SURPLUS: f64 = 1.25;
 /// Leases grow with the time that each worker has spent here, as walks do.
 const LEASE_SHARE_OF_SPENT: f64 = 0.05;
 /// What an extractor spends on its feed each second, for all workers together.
@@ -100,7 +102,9 @@ impl Sizing {
     /// may search for `left_ms` more.
     pub fn new(gates: usize, workers: usize, spent_s: f64, left_ms: u64, wants: Wants) -> Self {
         let (usual, left_ms) = (Self::usual(gates, workers, spent_s), left_ms as f64);
-        let routing = usual.enlarged(gates.min(ROUTING_TILE_GATES), usual.lease_ms as f64);
+        let tiles = workers.min(gates / ROUTING_TILE_GATES).max(1) as f64;
+        let share = (ROUTING_SURPLUS * gates as f64 / tiles) as usize;
+        let routing = usual.enlarged(share.min(gates).min(MAX_TILE_GATES), usual.lease_ms as f64);
         let usual = routing.filter(|_| wants.routing).unwrap_or(usual);
         let is_young = spent_s * 1e3 < OPENING_MS_PER_GATE / 2.0 * gates as f64;
         let is_uncut = |terms: &Self| !wants.whole_pass || terms.tile_gates >= gates;

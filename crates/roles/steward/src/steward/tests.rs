@@ -1,11 +1,14 @@
+use std::collections::HashSet;
 use std::sync::Arc;
 
+use regraft_extract::Extractor;
 use regraft_generate::{Family, Recipe, Shape};
-use regraft_job::protocol::{Call, Claim, Grant, LeaseAsk};
+use regraft_job::protocol::{Call, Claim, Grant, LeaseAsk, LeaseName};
 use regraft_rules::Library;
 use regraft_store::{Input, Replica, Request, Token};
 
-use super::sizing::MIN_TILE_GATES;
+use super::leases::{Decision, Leases};
+use super::sizing::{MIN_TILE_GATES, Sizing, Wants};
 use super::*;
 
 fn replica(gates: usize) -> Replica {
@@ -107,5 +110,54 @@ fn a_circuit_is_not_exhausted_while_a_reported_diff_is_on_its_way() {
             steward.progress(progress, 0);
         }
         assert_eq!(steward.quote(0).unwrap().exhausted, last_diff.is_none());
+    }
+}
+
+#[test]
+fn the_tiles_of_a_lap_cover_the_circuit_and_nobody_shares_them() {
+    const GATES: usize = 90_000;
+    let recipe = Recipe {
+        family: Family::Routed,
+        shape: Shape::Balanced,
+        gates: GATES,
+        qubits: None,
+        seed: 1,
+    };
+    let circuit = recipe.build().unwrap();
+    for workers in [2, 5] {
+        let root = regraft_diff::DiffId([1; 16]);
+        let mut extractor = Extractor::of_root(Library::builtin(), &circuit, root, 1);
+        let (first_pass, _) = extractor.lease(GATES);
+        extractor.release(first_pass);
+        let mut leases = Leases::default();
+        let mut ask = |worker: u64, routing| {
+            let ask = LeaseAsk {
+                worker,
+                ..LeaseAsk::default()
+            };
+            let wants = Wants {
+                routing,
+                ..Wants::default()
+            };
+            let terms = Sizing::new(GATES, workers as usize, 1_000.0, 60_000, wants);
+            let demand = leases.demand(worker, workers as usize, false, 0);
+            (leases.decide(&ask, (terms, demand), &extractor) == Decision::Cut).then(|| {
+                let name = LeaseName {
+                    steward: 1,
+                    number: worker,
+                };
+                leases
+                    .cut(name, (&ask, terms), &mut extractor, 0)
+                    .0
+                    .gates
+                    .ids
+            })
+        };
+        let mut gates = Vec::from_iter((0..workers).filter_map(|it| ask(it, true)).flatten());
+        gates.retain(|&id| id != Default::default());
+        assert!(gates.len() > GATES * 9 / 10, "{}", gates.len());
+        assert_eq!(HashSet::<_>::from_iter(&gates).len(), gates.len());
+        // One that hears that the lap is over, while others are still at it.
+        assert!(ask(workers, false).is_none());
     }
 }

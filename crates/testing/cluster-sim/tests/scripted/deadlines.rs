@@ -97,6 +97,24 @@ fn a_job_is_on_time_though_control_is_slow_to_accept_it() {
 }
 
 #[test]
+fn a_short_job_on_far_machines_is_final_and_on_time() {
+    for (round_trip_s, time_s) in [(0.03, 8.0), (0.1, 12.0), (0.2, 20.0), (0.3, 30.0)] {
+        run(1, 6, async move |script| {
+            (script.order(0, move |world, _| world.set_distance(seconds(round_trip_s)))).await;
+            let (script, began) = (script.reconnected()?, Instant::now());
+            let written = script.optimize(time_s, 1).await?.circuits.remove(0);
+            let took_s = began.elapsed().as_secs_f64();
+            assert!(took_s <= time_s, "{round_trip_s}: {took_s}");
+            assert!(
+                !written.stale && written.after.cost() < written.before.cost(),
+                "{round_trip_s}: {written:?}"
+            );
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn the_owner_is_lost_in_the_last_seconds() {
     lose_early_and_late(Victim::Owner);
 }
@@ -244,8 +262,8 @@ fn the_loss_of_most_nodes_is_a_fault_only_before_the_middle_and_costs_no_reporte
 }
 
 #[test]
-#[should_panic(expected = "the reported best is not written")]
-fn known_issue_a_cut_circuit_is_written_without_gain_if_most_nodes_fall_silent_in_the_last_seconds()
-{
-    lose_most_nodes(15.0, false);
+fn a_cut_circuit_has_its_gain_though_most_nodes_fall_silent_in_the_last_seconds() {
+    for at_s in [15.0, 16.0, 17.0] {
+        lose_most_nodes(at_s, false);
+    }
 }

@@ -299,3 +299,20 @@ fn a_search_is_counted_though_no_replica_answers_at_its_end() {
         Ok(())
     });
 }
+
+#[test]
+fn an_owner_that_alone_has_the_gain_saves_it_when_a_recovery_deposes_it() {
+    run_apart(12, async |script| {
+        script.submit(600.0).await?;
+        let region = script.gained().await.regions[0];
+        lose(&script, region).await?;
+        // Control has yet to call the five down, as if it had been lost with them.
+        sleep(seconds(3.0)).await;
+        let (reported, node) = (script.gained().await.cost().unwrap(), script.nodes_client());
+        node.control().propose(vec![Command::Recover(1)]).await?;
+        sleep(seconds(40.0)).await;
+        let fetched = script.fetch_now("fetched").await?;
+        assert!(fetched.circuits[0].after.cost() <= reported, "{fetched:?}");
+        Ok(())
+    });
+}

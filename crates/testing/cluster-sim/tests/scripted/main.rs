@@ -10,6 +10,7 @@ mod losses;
 mod lost_rounds;
 mod owners;
 mod pairs;
+mod progress;
 mod reads;
 mod saves;
 mod script;

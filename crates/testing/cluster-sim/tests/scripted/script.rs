@@ -271,6 +271,12 @@ impl Script {
         }));
     }
 
+    /// The same, as a new process that has yet to connect.
+    pub fn reconnected(self) -> Result<Self> {
+        let client = Client::connect(&self.cluster)?.with_patience(self.client.patience());
+        Ok(Self { client, ..self })
+    }
+
     /// The same, for jobs whose circuit is of this `family`.
     pub fn with_family(self, family: Family) -> Self {
         Self { family, ..self }
@@ -408,6 +414,11 @@ impl Script {
     pub async fn owner(&self) -> Result<usize> {
         let details = remote::job(&self.client, JOB).await?.details.unwrap();
         Ok(number(details[0].owner.as_ref().unwrap()))
+    }
+
+    pub async fn leader(&self) -> Result<usize> {
+        let contact = self.client.overview().await?.leader;
+        Ok(number(regraft_controller::split_contact(&contact).0))
     }
 
     pub async fn replicas(&self, group: GroupId) -> Result<Vec<usize>> {

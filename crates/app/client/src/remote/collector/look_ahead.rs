@@ -6,8 +6,8 @@ use regraft_owner::{LayoutChoice, Recipe, lower_after};
 use regraft_runtime::task::spawn_blocking;
 
 use super::Collector;
+use crate::bytes_of;
 use crate::destination::{Destination, Verdict};
-use crate::earlier::bytes_of;
 use crate::inputs::InputFile;
 use crate::remote::{GateCount, check};
 use crate::seal;

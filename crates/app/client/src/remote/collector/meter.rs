@@ -7,7 +7,7 @@ use regraft_runtime::cpu::process_seconds;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 
-use crate::remote::schedule::Pace;
+use crate::planner::queue::Pace;
 
 /// See the module.
 pub struct Meter {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use regraft_control::Holdup;
 use regraft_job::pace::first_turns;
 use regraft_report::{Part, StopReason};
 use regraft_runtime::task::spawn_blocking;
@@ -272,12 +273,10 @@ impl Run<'_> {
             self.stop_reason() == StopReason::Deadline && self.standing.elapsed() >= AMPLE_TIME;
         let turns = first_turns(inputs.len(), inputs.iter().map(|it| it.gates).sum());
         let is_ample = self.standing.elapsed() >= AMPLE_START + turns;
-        let waited = progress.uploaded_at.map(|it| it.elapsed());
-        let has_waited = is_ample || waited >= Some(self.standing.elapsed() / 3);
-        // Its upload has raised the epoch once, and an owner would have again.
-        if is_late && has_waited && progress.circuit.epoch == 1 && progress.circuit.ending.is_none()
-        {
-            return Some("the cluster lacks the memory for its owner".into());
+        if let Some(holdup) = progress.holdup.as_ref().filter(|_| is_late) {
+            let lack =
+                matches!(holdup, Holdup::NoRoom(_)).then_some("the cluster lacks the memory: ");
+            return Some(format!("{}{holdup}", lack.unwrap_or_default()));
         }
         let (what, why) = match (progress.is_uploaded(), progress.is_open()) {
             (false, _) => (

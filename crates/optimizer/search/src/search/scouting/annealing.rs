@@ -26,7 +26,7 @@ impl Annealing {
     pub fn advance(&mut self, scout: &mut Scout) -> u64 {
         match self {
             Self::Trek(it) => it.advance(scout),
-            Self::Sweeps(it) => it.advance(),
+            Self::Sweeps(it) => it.advance_with(scout),
         }
     }
 

@@ -8,7 +8,7 @@ use anyhow::Context;
 use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_job::patience::Patience;
-use regraft_job::stored::{Attachments, FileGroup, ResultManifest, SavedResult, attachment};
+use regraft_job::stored::{Attachments, FileGroup, Notes, ResultManifest, SavedResult, attachment};
 use regraft_report::{Part, Sample, StopReason};
 use regraft_runtime::sync::Mutex;
 use regraft_store::Wire;
@@ -48,6 +48,15 @@ impl Work {
     /// An earlier owner's copy is the cheaper one if the way to it is lost.
     pub(super) fn or_inherited(&self, own: SavedResult) -> SavedResult {
         (self.dossier.inherited)
+            .filter(|it| it.cost < own.cost)
+            .unwrap_or(own)
+    }
+
+    /// The same for a copy that an earlier owner has saved since this one began.
+    pub(super) async fn or_parting_copy(&self, tenure: &Tenure, own: SavedResult) -> SavedResult {
+        let mut notes = Notes::from_iter(self.dossier.files.notes().await.unwrap_or_default());
+        let saved = notes.circuits.remove(&tenure.fence.circuit.place);
+        (saved.and_then(|it| it.best))
             .filter(|it| it.cost < own.cost)
             .unwrap_or(own)
     }

@@ -13,6 +13,8 @@
 
 use regraft_owner::pace::slack_ms;
 
+use super::{DOWNLOAD_TRIPS, Terms};
+
 /// What a check takes on a fast core that is free: for any result, for each gate of its input, and for each
 /// step of its proof.
 const CHECK_S: f64 = 8e-3;
@@ -31,6 +33,8 @@ const LONE_SAFETY: f64 = 0.3;
 const DOUBT: f64 = 1.0;
 /// What a stand-in takes beyond two checks, to find the replicas that answer.
 const STAND_IN_LEAD_S: f64 = 1.5;
+/// So many round trips come on top, to follow them.
+const STAND_IN_TRIPS: f64 = 12.0;
 /// How many cores share one check.
 const CORES_PER_CHECK: f64 = 2.0;
 /// An owner hears of its deadline this share of the time ahead, within these bounds. The second grows by
@@ -38,6 +42,8 @@ const CORES_PER_CHECK: f64 = 2.0;
 const NOTICE_SHARE: f64 = 0.1;
 const NOTICE_S: (f64, f64) = (1.0, 10.0);
 const NOTICE_CHECKS: f64 = 4.0;
+/// So many round trips come on top: for the news to reach it and its workers, and for its last saves.
+const NOTICE_TRIPS: f64 = 16.0;
 /// However slow this client, each circuit has this share of the time.
 const LEAST_SHARE: f64 = 1.0 / 3.0;
 /// A deadline moves again only by more than this share of the time until it.
@@ -46,13 +52,13 @@ const LEAST_MOVE: f64 = 0.05;
 const MEMORY_SHARE: f64 = 0.15;
 
 /// What the check of a result is expected to take, in seconds of a fast core.
-pub(super) fn check_s(gates: u64, steps: u64) -> f64 {
+pub(crate) fn check_s(gates: u64, steps: u64) -> f64 {
     CHECK_S + CHECK_S_PER_GATE * gates as f64 + CHECK_S_PER_STEP * steps as f64
 }
 
 /// How near a circuit's result is to being needed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
+pub(crate) enum Urgency {
     #[default]
     Far,
     /// It is unlikely to come.
@@ -67,7 +73,7 @@ pub(super) enum Urgency {
 
 /// How this client's checks have gone.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     /// The sum of [`check_s`] over those that have ended.
     pub expected_s: f64,
     /// The core-seconds that they took, with their downloads and syncs.
@@ -95,28 +101,27 @@ impl Circuit {
 }
 
 /// See the module. Times are seconds since the command started.
-pub(super) struct Schedule {
-    time_s: f64,
-    cores: f64,
+pub(crate) struct Schedule {
+    /// They change as the disk and the network are measured.
+    pub terms: Terms,
     circuits: Vec<Circuit>,
 }
 
 impl Schedule {
-    pub fn new(time_s: f64, cores: usize, circuits: usize) -> Self {
+    pub fn new(terms: Terms) -> Self {
         let unknown = Circuit {
             work_s: CHECK_S,
             ..Circuit::default()
         };
         Self {
-            time_s,
-            cores: cores as f64,
-            circuits: vec![unknown; circuits],
+            terms,
+            circuits: vec![unknown; terms.circuits],
         }
     }
 
     fn recent_gain(&self, circuit: &Circuit, now_s: f64) -> f64 {
         let faded = |(_, seen_s, gain): (i64, f64, f64)| {
-            gain * ((seen_s - now_s) / (MEMORY_SHARE * self.time_s)).exp()
+            gain * ((seen_s - now_s) / (MEMORY_SHARE * self.terms.time_s)).exp()
         };
         // One that has had no turn has all its gain before it.
         circuit
@@ -174,7 +179,7 @@ impl Schedule {
 
     /// How long checks of `total_s` take, if they begin with one of `first_s`.
     fn span_s(&self, total_s: f64, first_s: f64) -> f64 {
-        (total_s / self.cores).max(first_s / CORES_PER_CHECK)
+        (total_s / self.terms.cores as f64).max(first_s / CORES_PER_CHECK)
     }
 
     /// How long it is expected to take to do some `work_s` for each circuit.
@@ -183,15 +188,21 @@ impl Schedule {
         self.slowness(pace) * self.span_s(works.clone().sum(), works.fold(0.0, f64::max))
     }
 
-    /// Whether a download that stalls from now on leaves too little time until `end_s`.
-    pub fn is_short(&self, now_s: f64, end_s: f64, pace: Pace) -> bool {
-        now_s >= end_s - self.time_for(pace, |it| it.work_s) - STAND_IN_LEAD_S
+    fn stand_in_lead_s(&self) -> f64 {
+        STAND_IN_LEAD_S + self.terms.trips_s(STAND_IN_TRIPS)
     }
 
-    /// That of each circuit, if all must be written at `end_s`. A late one may use up the time that
-    /// the plan keeps back for all.
-    pub fn urgencies(&self, now_s: f64, end_s: f64, pace: Pace) -> impl Iterator<Item = Urgency> {
-        let early_s = slack_ms((1e3 * self.time_s) as u64) as f64 / 2e3;
+    /// Whether a download that stalls from now on leaves too little time.
+    pub fn is_short(&self, now_s: f64, pace: Pace) -> bool {
+        let needed_s = self.time_for(pace, |it| it.work_s) + self.stand_in_lead_s();
+        now_s + needed_s >= self.terms.latest_end_s()
+    }
+
+    /// That of each circuit. A late one may use up the time that the plan keeps back for all.
+    pub fn urgencies(&self, now_s: f64, pace: Pace) -> impl Iterator<Item = Urgency> {
+        let (end_s, lead_s) = (self.terms.latest_end_s(), self.stand_in_lead_s());
+        let download_s = self.terms.trips_s(DOWNLOAD_TRIPS);
+        let early_s = slack_ms((1e3 * self.terms.time_s) as u64) as f64 / 2e3;
         let is_late = move |it: &Circuit| now_s >= it.due_s() - early_s;
         let left_for = |work_s: &dyn Fn(&Circuit) -> f64| {
             end_s - now_s - self.time_for(pace, |it| if it.is_finished { 0.0 } else { work_s(it) })
@@ -201,16 +212,15 @@ impl Schedule {
         let after_writing_s = left_for(&|it| (SAFETY + LONE_SAFETY) * it.writing_s);
         self.circuits.iter().map(move |it| {
             // In a client that is behind, a stand-in still gets a part of the time.
-            let has_had_time =
-                2.0 * (now_s - it.due_s()) >= (end_s - now_s).min(2.0 * STAND_IN_LEAD_S);
+            let has_had_time = 2.0 * (now_s - it.due_s()) >= (end_s - now_s).min(2.0 * lead_s);
             match is_late(it) {
                 _ if now_s >= end_s
                     || has_had_time && after_writing_s.max(after_checks_s) <= 0.0 =>
                 {
                     Urgency::Over
                 }
-                true if now_s >= it.due_s() && after_checks_s <= 0.0 => Urgency::Overdue,
-                true if after_stand_ins_s <= STAND_IN_LEAD_S => Urgency::Late,
+                true if now_s >= it.due_s() && after_checks_s <= download_s => Urgency::Overdue,
+                true if after_stand_ins_s <= lead_s => Urgency::Late,
                 _ => Urgency::Far,
             }
         })
@@ -221,8 +231,9 @@ impl Schedule {
         self.circuits[place].due_s()
     }
 
-    /// The circuits that are to be given a deadline now, if the last check must be over at `end_s`.
-    pub fn deadlines(&mut self, now_s: f64, end_s: f64, pace: Pace) -> Vec<(usize, f64)> {
+    /// The circuits that are to be given a deadline now.
+    pub fn deadlines(&mut self, now_s: f64, pace: Pace) -> Vec<(usize, f64)> {
+        let (end_s, trips_s) = (self.terms.planned_end_s(), self.terms.trips_s(NOTICE_TRIPS));
         let running = (self.circuits.iter().enumerate()).filter(|(_, it)| !it.is_finished);
         // Deadlines only come forward. If those that are given changed places, all would drift that way.
         let mut last_first = Vec::from_iter(running.map(|(place, it)| {
@@ -245,9 +256,10 @@ impl Schedule {
             // A large one must not overtake those that are to go before it.
             kept_s = needed_s.max(kept_s);
             let due_s = end_s - slowness * kept_s;
-            let notice_s = (NOTICE_SHARE * self.time_s)
-                .clamp(NOTICE_S.0, NOTICE_S.1 + NOTICE_CHECKS * writing_s);
-            self.circuits[place].planned_s = due_s.max(LEAST_SHARE * self.time_s);
+            let notice_s = (NOTICE_SHARE * self.terms.time_s)
+                .clamp(NOTICE_S.0, NOTICE_S.1 + NOTICE_CHECKS * writing_s)
+                + trips_s;
+            self.circuits[place].planned_s = due_s.max(LEAST_SHARE * self.terms.time_s);
             let soonest_s = now_s + (end_s - now_s).min(notice_s) / 4.0;
             let due_s = self.circuits[place].planned_s.max(soonest_s);
             let moves = given_s.min(end_s) - due_s > LEAST_MOVE * (due_s - now_s);
@@ -276,7 +288,7 @@ mod tests {
     fn night(times: f64) -> (Vec<f64>, f64) {
         const TICK_S: f64 = 0.25;
         let works = Vec::from_iter((0..300).map(|it| 80.0 / (4.0 + f64::from(it))));
-        let (mut schedule, mut pace) = (Schedule::new(TIME_S, 2, 300), Pace::default());
+        let (mut schedule, mut pace) = (Schedule::new(Terms::new(TIME_S, 300, 2)), Pace::default());
         let (mut due_s, mut queue, mut done_s) = (vec![TIME_S; 300], Vec::new(), 0.0);
         for tick in 0.. {
             let now_s = f64::from(tick) * TICK_S;
@@ -304,7 +316,7 @@ mod tests {
             if schedule.circuits.iter().all(|it| it.work_s == 0.0) {
                 return (due_s, now_s);
             }
-            for (place, at_s) in schedule.deadlines(now_s, TIME_S - 1.0, pace) {
+            for (place, at_s) in schedule.deadlines(now_s, pace) {
                 due_s[place] = at_s.min(due_s[place]);
             }
         }
@@ -339,10 +351,10 @@ mod tests {
 
     #[test]
     fn a_result_that_does_not_come_is_given_up_in_time_to_write_another() {
-        let (mut schedule, pace) = (Schedule::new(10.0, 2, 1), Pace::default());
+        let (mut schedule, pace) = (Schedule::new(Terms::new(10.0, 1, 2)), Pace::default());
         schedule.note(0, 0.0, (60_000, 300_000), None);
-        schedule.deadlines(8.5, 9.7, pace);
-        let urgency = |now_s| schedule.urgencies(now_s, 9.85, pace).next().unwrap();
+        schedule.deadlines(8.5, pace);
+        let urgency = |now_s| schedule.urgencies(now_s, pace).next().unwrap();
         use Urgency::*;
         assert_eq!(
             [8.9, 9.2, 9.74, 9.8].map(urgency),
@@ -363,9 +375,9 @@ mod tests {
 
     #[test]
     fn a_client_that_cannot_keep_up_still_leaves_time_to_search() {
-        let mut schedule = Schedule::new(30.0, 1, 1);
+        let mut schedule = Schedule::new(Terms::new(30.0, 1, 1));
         schedule.note(0, 0.0, size(500.0), None);
-        assert_eq!(schedule.deadlines(1.0, 29.0, Pace::default()), []);
-        assert_eq!(schedule.deadlines(8.0, 29.0, Pace::default()), [(0, 10.0)]);
+        assert_eq!(schedule.deadlines(1.0, Pace::default()), []);
+        assert_eq!(schedule.deadlines(8.0, Pace::default()), [(0, 10.0)]);
     }
 }

@@ -1,0 +1,40 @@
+//! What keeps a node from working though it sends heartbeats, and what keeps a circuit from going on.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+/// A part of a node that has not done a small task in time for some seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
+pub enum Stall {
+    #[error("its disk has stalled, or is very slow")]
+    Disk,
+    #[error("it gets hardly any processor time")]
+    Processor,
+}
+
+/// What a node has tried for some seconds, in vain. It says so in each heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hindrances {
+    /// Which part of itself.
+    pub stall: Option<Stall>,
+    /// The nodes that it has called.
+    pub unreached: BTreeSet<String>,
+}
+
+/// Why a running circuit does not go on. The leader knows of no node that could do better.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each has its message")]
+pub enum Holdup {
+    #[error("no node that is up has {} MiB to spare for its owner", .0.div_ceil(1 << 20))]
+    NoRoom(u64),
+    #[error("no node can own it, since all are down, full or leaving")]
+    NoNode,
+    #[error("its owner {0} has stalled: {1}")]
+    Stalled(String, Stall),
+    #[error("its owner {0} cannot reach {names}", names = .1.join(", "))]
+    CutOff(String, Vec<String>),
+    #[error("it needs replicas on {}, which are down or catching up", .0.join(", "))]
+    NoReplicas(Vec<String>),
+}

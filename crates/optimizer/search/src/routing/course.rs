@@ -1,0 +1,313 @@
+//! A course of sweeps over a whole tile, region by region.
+//!
+//! Sweeps take a sixth off a route, and dissolve its swaps, so that it cannot be taken out again. Yet that gain
+//! should not wait for a long search for better routes. So a course may read each region's route first, and keep it
+//! in private. It sweeps every region briefly, and then reroutes and sweeps each again. The two results have the
+//! same rotations, so the Clifford prover leads from one to the other. See journal/lean-laps.md.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rand::RngExt;
+use regraft_circuit::Circuit;
+use regraft_diff::MAX_REWRITE_STEPS;
+use regraft_diff::graph::Node;
+use regraft_provers::clifford::scouted::for_prover;
+use regraft_provers::clifford::{Cast, Outline};
+use regraft_provers::{Proposal, Propose};
+use regraft_route::{Device, Rerouting, Route, Task, Unrouted};
+use regraft_scout::Part;
+use regraft_tile::budget::Meter;
+use regraft_tile::draft::Draft;
+use regraft_tile::reuse::Placer;
+use regraft_tile::shape::Tokened;
+use regraft_tile::window::{Cutting, cut_out};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::attempt::routing_share;
+use super::plans::{WORK_A_TRY, reroute};
+use super::region::Front;
+use super::rehearsal::{Rehearsal, cnots_of, parts_of, routed_parts};
+use super::schedule::Style;
+use super::{LATE_PART, MAX_QUBITS, RoutingRules};
+use crate::Searcher;
+
+/// The most CNOTs of a region. Its proof takes 60 to 200 steps for each.
+const REGION_CNOTS: usize = MAX_REWRITE_STEPS / 220;
+/// With fewer for each qubit, the layouts at its ends would hold rerouting back.
+const LEAST_CNOTS_A_QUBIT: usize = 60;
+/// Each of a region's two brief turns of sweeps has one part in this many of what rerouting has. With fewer tries
+/// for each CNOT than the second number, the first takes longer to prove than it is worth.
+const BRIEF_PART: f32 = 18.0;
+const LEAST_BRIEF_TRIES: f32 = 200.0;
+/// A region whose route is worth a smaller share of the usual time was hardly routed. Sweeps would hide its periods.
+const LEAST_ROUTING_SHARE: f32 = 0.3;
+/// The share of the stay that a course takes if it only sweeps.
+const SWEEPING_SHARE: f32 = 0.7;
+
+struct Region {
+    /// The gates that stand for it now.
+    nodes: Vec<Node>,
+    /// The tile's qubit at each site of the device.
+    qubits: Vec<u32>,
+    device: Arc<Device>,
+    /// As it was when the course began.
+    circuit: Circuit,
+    cnots: usize,
+    /// If it is yet to be rerouted.
+    routed: Option<Routed>,
+    has_had_turn: bool,
+}
+
+/// A region without its swaps, and their route.
+struct Routed {
+    circuit: Circuit,
+    task: Arc<Task>,
+    route: Route,
+    /// The share of its tries that rerouting is worth.
+    share: f32,
+}
+
+enum Work {
+    Rerouting(Rerouting),
+    Sweeping(Rehearsal),
+}
+
+pub(crate) struct Course {
+    cast: Cast,
+    /// One that is to be rerouted goes to the back after its first turn.
+    waiting: VecDeque<Region>,
+    current: Option<(Region, Work)>,
+    /// The tries for each CNOT.
+    sweep_tries: f32,
+    rerouting_tries: f32,
+    /// The stay that is to be left at its end, and that below which the present turn is late.
+    last_stay: u64,
+    late_stay: u64,
+}
+
+fn qubits_of(tile: &Tokened, cutting: &Cutting) -> impl Iterator<Item = u32> {
+    (cutting.ends.iter()).map(|(first, _)| tile.graph.wires(first.node())[first.side()])
+}
+
+fn cnots_in(draft: &Draft, circuit: &Circuit) -> usize {
+    draft.library.gate_set().cost_of(circuit).two_qubit as usize
+}
+
+impl Region {
+    /// Cuts a tile into about equal ones.
+    fn all(draft: &Draft) -> VecDeque<Self> {
+        let (graph, cnots) = (&draft.tile.graph, draft.cost.two_qubit.max(1) as usize);
+        let most = cnots.div_ceil(cnots.div_ceil(REGION_CNOTS));
+        let (mut front, mut all) = (Front::new(graph), VecDeque::new());
+        while let Some((nodes, _)) = front.region(graph, |size| {
+            size.cnots > most || size.gates > 4 * REGION_CNOTS || size.qubits > MAX_QUBITS
+        }) {
+            front.sweep(graph, &nodes);
+            all.extend(Self::new(nodes, draft));
+        }
+        all
+    }
+
+    fn new(nodes: Vec<Node>, draft: &Draft) -> Option<Self> {
+        let cutting = cut_out(&draft.tile, &nodes);
+        (cutting.ends.len() > 2).then_some(())?;
+        let pairs = draft.allowed_pairs(&cutting.circuit, &nodes)?;
+        Some(Self {
+            device: Device::new(cutting.ends.len(), pairs.pairs())?.into(),
+            qubits: qubits_of(&draft.tile, &cutting).collect(),
+            cnots: cnots_in(draft, &cutting.circuit),
+            circuit: cutting.circuit,
+            nodes,
+            routed: None,
+            has_had_turn: false,
+        })
+    }
+
+    fn read_route(&self, rules: &RoutingRules) -> Option<Routed> {
+        let unrouted = Unrouted::new(&self.circuit, rules.kinds.cnot);
+        let task = Task::new(&unrouted.circuit, rules.kinds, unrouted.goals.clone());
+        Some(Routed {
+            share: routing_share(&self.circuit, &unrouted, rules)?,
+            route: unrouted.route(&task, &self.device)?,
+            circuit: unrouted.circuit,
+            task: task.into(),
+        })
+    }
+
+    /// Gives it these `parts`, if they have fewer CNOTs than it has now.
+    fn replace(
+        &mut self,
+        parts: Vec<Part>,
+        draft: &mut Draft,
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+    ) -> Option<()> {
+        draft.tile.graph.sort(&mut self.nodes);
+        let cutting = cut_out(&draft.tile, &self.nodes);
+        ((cnots_of(&parts) as usize) < cnots_in(draft, &cutting.circuit)).then_some(())?;
+        let wires = FxHashMap::from_iter(qubits_of(&draft.tile, &cutting).zip(0..));
+        let wire_of = |site: u32| wires.get(&self.qubits[site as usize]).copied();
+        // The first sweeps may have emptied a wire that the new route uses.
+        let mut sites = parts.iter().flat_map(Part::wires);
+        sites.all(|&it| wire_of(it).is_some()).then_some(())?;
+        let renamed = |it: Part| it.renamed(|site, axis| (wire_of(site).unwrap_or(0), axis));
+        let proposal = Proposal {
+            region: &self.nodes,
+            replacement: Outline {
+                wires: cutting.ends.len(),
+                parts: parts.into_iter().map(renamed).map(for_prover).collect(),
+            },
+            most_steps: MAX_REWRITE_STEPS,
+            // The next route's proof needs every rotation as it is.
+            is_instalment: self.routed.is_some(),
+        };
+        let cache = &mut searcher.instances;
+        let mut placer = Placer {
+            draft,
+            cache,
+            meter,
+        };
+        let placed = placer.propose(&searcher.memory.pass_rules, &proposal);
+        let consumed = placed.wins.iter().filter_map(|it| it.consumed(&self.nodes));
+        let consumed = FxHashSet::from_iter(consumed.flatten());
+        self.nodes.retain(|node| !consumed.contains(node));
+        let graph = &placer.draft.tile.graph;
+        (self.nodes).extend(placed.made.iter().filter(|&&it| !graph.is_placeholder(it)));
+        Some(())
+    }
+}
+
+impl Course {
+    /// One that sweeps, reroutes in this `style`, and sweeps again. `None` if there is no time for that, if the
+    /// tile is better rerouted in larger regions, or if sweeps should wait for its first pass.
+    pub fn rerouting(draft: &Draft, style: Style, searcher: &Searcher) -> Option<Self> {
+        let rules = searcher.memory.routing_rules.as_ref()?;
+        let cnots = draft.cost.two_qubit.max(1) as f32;
+        let tries = style.tries_a_gate * draft.cost.gates as f32 / cnots;
+        (tries >= BRIEF_PART * LEAST_BRIEF_TRIES && !style.is_foreign).then_some(())?;
+        let mut this = Self::new(draft, [tries / BRIEF_PART, tries], searcher)?;
+        let is_deep = |it: &Region| it.qubits.len() * LEAST_CNOTS_A_QUBIT <= REGION_CNOTS;
+        (cnots <= REGION_CNOTS as f32 || this.waiting.iter().all(is_deep)).then_some(())?;
+        this.waiting.retain_mut(|region| {
+            region.routed = (region.read_route(rules)).filter(|it| it.share >= LEAST_ROUTING_SHARE);
+            region.routed.is_some()
+        });
+        (!this.waiting.is_empty()).then_some(this)
+    }
+
+    /// One that only sweeps, with most of the stay. `None` if the tile is one region, which a trek does as well.
+    pub fn sweeping(draft: &Draft, searcher: &Searcher) -> Option<Self> {
+        let cnots = draft.cost.two_qubit as usize;
+        (cnots > REGION_CNOTS).then_some(())?;
+        let tries = SWEEPING_SHARE * draft.stay as f32 / cnots as f32;
+        (tries >= LEAST_BRIEF_TRIES).then(|| Self::new(draft, [tries, 0.0], searcher))?
+    }
+
+    fn new(
+        draft: &Draft,
+        [sweep_tries, rerouting_tries]: [f32; 2],
+        searcher: &Searcher,
+    ) -> Option<Self> {
+        // Sweeps would take gadgets apart that are each one gate.
+        let cast = searcher.cast().filter(|_| !searcher.has_rzz())?;
+        let sweeps = if rerouting_tries > 0.0 { 2.0 } else { 1.0 };
+        let tries = (sweeps * sweep_tries + rerouting_tries) * draft.cost.two_qubit as f32;
+        Some(Self {
+            cast,
+            waiting: Region::all(draft),
+            current: None,
+            sweep_tries,
+            rerouting_tries,
+            last_stay: draft.stay.saturating_sub(tries as u64),
+            late_stay: 0,
+        })
+    }
+
+    /// Does a little more. `None` once the course is over. Nothing else may change the tile meanwhile.
+    pub fn advance(
+        &mut self,
+        draft: &mut Draft,
+        searcher: &mut Searcher,
+        meter: &mut Meter<'_>,
+    ) -> Option<()> {
+        let stay = draft.stay;
+        let Some((mut region, mut work)) = self.current.take() else {
+            let region = self.waiting.pop_front().filter(|_| stay > 0)?;
+            meter.tries += 1 + region.nodes.len() as u64;
+            self.current = self.begin(&region, stay, searcher).map(|it| (region, it));
+            return Some(());
+        };
+        let hurry = (stay < self.late_stay).then_some(stay / LATE_PART);
+        match &mut work {
+            Work::Rerouting(rerouting) => {
+                if let Some(route) = reroute(rerouting, hurry, meter) {
+                    let old = region
+                        .routed
+                        .take()
+                        .filter(|it| route.cnots < it.route.cnots);
+                    let parts =
+                        old.and_then(|it| routed_parts(self.cast, &it.circuit, &it.task, route));
+                    let work = parts.and_then(|it| self.sweeps(&region, it, 1.0, searcher));
+                    self.current = work.map(|it| (region, it));
+                    return Some(());
+                }
+            }
+            Work::Sweeping(sweeps) => {
+                hurry.inspect(|&tries| sweeps.hurry(tries));
+                if let Some(parts) = sweeps.advance(&mut searcher.scout, meter) {
+                    region.replace(parts, draft, searcher, meter);
+                    region.has_had_turn = true;
+                    self.waiting
+                        .extend(Some(region).filter(|it| it.routed.is_some()));
+                    return Some(());
+                }
+            }
+        }
+        self.current = Some((region, work));
+        Some(())
+    }
+
+    /// The tries that are planned for the turns that a region has yet to have.
+    fn tries_left(&self, region: &Region) -> f32 {
+        let second = (region.routed.as_ref())
+            .map_or(0.0, |it| it.share * self.rerouting_tries + self.sweep_tries);
+        (f32::from(!region.has_had_turn) * self.sweep_tries + second) * region.cnots as f32
+    }
+
+    /// The next turn of a region, with so much `stay` left.
+    fn begin(&mut self, region: &Region, stay: u64, searcher: &mut Searcher) -> Option<Work> {
+        // A course that is running late hurries, so that it leaves no region out.
+        let planned = (self.waiting.iter().chain([region])).map(|it| self.tries_left(it));
+        let spare = stay.saturating_sub(self.last_stay).max(stay / LATE_PART);
+        let pace = (spare as f32 / planned.sum::<f32>()).min(1.0);
+        self.late_stay = (stay - spare) / 2;
+        let Some(routed) = region.routed.as_ref().filter(|_| region.has_had_turn) else {
+            return self.sweeps(
+                region,
+                parts_of(self.cast, &region.circuit)?,
+                pace,
+                searcher,
+            );
+        };
+        let tries = pace * routed.share * self.rerouting_tries * region.cnots as f32;
+        Some(Work::Rerouting(Rerouting::new(
+            region.device.clone(),
+            routed.task.clone(),
+            (routed.route.clone(), 0.0),
+            WORK_A_TRY * tries as u64,
+            searcher.rng.random(),
+        )))
+    }
+
+    fn sweeps(
+        &self,
+        region: &Region,
+        parts: Vec<Part>,
+        pace: f32,
+        searcher: &mut Searcher,
+    ) -> Option<Work> {
+        let tries = (pace * self.sweep_tries * region.cnots as f32) as u64;
+        Rehearsal::new(parts, &region.device, tries, &mut searcher.rng).map(Work::Sweeping)
+    }
+}

@@ -1,0 +1,65 @@
+# Owners are judged by their progress, and every job ends
+
+## The problem
+
+Control replaced an owner only when its node's heartbeats stopped. With one frozen disk, a job of 30 s was still running 700 s late, and `status` called the node ready.
+An owner that reached the leader but not its files left a job of 10 s running 752 s late. When all large workers had gone, a circuit waited for room for ever.
+In each case killing the node, which is the worse fault, ended the job in seconds.
+
+## What counts as progress
+
+Only the chosen option was built. The others lost on paper.
+
+| Option | |
+|---|---|
+| Replace an owner that is past its deadline | The job is late by then. It also deposes one that is writing 60 million gates, and its successor begins anew. |
+| Count the owner's own steps | One step takes a minute on a huge circuit. A circuit that has stopped gaining takes none, and meets its frozen disk or its lost files only at the deadline. |
+| Let the owner resign when a wait lasts | It cannot tell whether another node would do better. If its replicas have died, it is the last holder of their gain. |
+| **The node tries small tasks, and control compares** | Chosen |
+
+Each second, or each third on a sound node that owns nothing, a node tries 20 naps of 5 ms, and four writes and a sync of a nameless file. It also calls the holders of its circuits' files.
+A task that has missed its second five times, or a peer that has been silent as long, goes into the heartbeat. The tasks have the same size whatever the circuit, so slow work is never mistaken for a stall.
+Steps are counted and not timed: one long pause of the process is one miss, and heartbeats already cover it.
+
+Control then has one rule: a circuit moves from a hindered node to one that is not. So nothing moves where all disks are slow or all cores are busy, and a stall is only a reason to prefer another node for new replicas.
+Silent peers hinder an owner only if they are most of a group, and control has heard them in the last 4 s. A fourth move in a row waits 5 s, and each further one twice as long, in case the circuit is what stalls its owners.
+
+It does not see an owner that hangs by a bug of its own, nor a disk that is quick for small writes and slow for large ones.
+
+## How a job ends that nobody can finish
+
+| Option | |
+|---|---|
+| Fail the circuit at its deadline | An ending is for good. Tomorrow's workers could have made the result final in seconds. |
+| A new ending that can be undone | It breaks "the first `Finish` wins", on which clients and the notes beside a result rely. |
+| **Leave it running in the log, and call it postponed** | Chosen. The leader derives it from its last plan, so no format changes, and a wrong verdict costs one `wait`. |
+
+## Losing an owner in the last seconds
+
+Five storing nodes and three workers on four shared cores, three circuits of 200,000 gates, 60 s. All workers are killed 5 s before the deadline. One run each, so the counts tell nothing.
+
+| Owners | The job ends |
+|---|---|
+| On the idlest nodes, which were the workers | 1.0 s late. A successor was named after 4.3 s, and needed 1.7 s more. |
+| **On storing nodes** | 2.2 s early, as without a fault |
+
+Keeping an owner's checked work for its successor was not built. It could save only those 1.7 s of 6, and would write and store each result twice.
+It would save more on a circuit of millions of gates, and those are the first to get a storing node.
+
+Storing nodes cannot own everything. Nine with one core each would check for 400 workers. And with only the sum of their memory as the limit, an owner on one of five small nodes left no room
+for its own replica, so its circuit never opened. So each keeps its share of the replicas' memory free, and owns what eight workers find for each of its cores.
+
+The other owners, and those in a zone that goes, are covered by time: a result is ready early enough for a takeover. That costs 1 to 2% of a night's search, at its end, where it gains least. Its cost in gates was not measured.
+A job of under 10 minutes gives storing nodes less than a takeover needs, so losing one of those in its last seconds still makes it a few seconds late.
+
+## Results
+
+| | Before | Now |
+|---|---|---|
+| A frozen disk, in a job of 30 s | Running 700 s late | On time |
+| An owner cut from its files, in a job of 10 s | Running 752 s late | On time |
+| All large workers gone | Running until one joins | Ends 1 s after its deadline, with the cause |
+
+The cut was made on a storing owner, since no worker owns a circuit in that small job any more.
+Of 40 simulated jobs of 30 s whose owner and one more node had a lasting fault, all were final, and 39 within a second of their deadline. The other, with two disks whose syncs took up to 8 s, was 3.9 s late. I did not find why.
+An owner that is killed or paused 2.5 s before the deadline of a job of 20 s makes it 1.8 or 3.0 s late.
