@@ -40,6 +40,7 @@ from checks import (
     rest_scenarios,
     service_scenarios,
     sharing_scenarios,
+    spot_scenarios,
     store_scenarios,
 )
 from checks.client import Client
@@ -153,6 +154,15 @@ CROSSED: dict[str, Callable[[Trial], None]] = {
         ("removals", crossed_scenarios.owners_removed),
     )
 }
+SPOT: dict[str, Callable[[Trial], None]] = {
+    **{
+        f"owner-{how}": partial(spot_scenarios.owner_held_up, how)
+        for how in ("stalled", "starved", "cut-from-replicas")
+    },
+    "leader-stalled": spot_scenarios.leader_stalled,
+    "postponed": spot_scenarios.postponed,
+    "spot-night": spot_scenarios.night,
+}
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
@@ -191,6 +201,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **FLEET,
     **PIECES,
     **CROSSED,
+    **SPOT,
     "whole-first-round": region_scenarios.whole_first_round,
     "owners-lost": batch_scenarios.owners_lost,
     "late-job": batch_scenarios.late_job,
@@ -266,6 +277,8 @@ WAVES = {
         list(PIECES)[:4],
         list(PIECES)[4:],
         list(CROSSED),
+        list(SPOT)[:3],
+        list(SPOT)[3:],
         ["orphan-unreachable", "three-dead", "client-cut-off", "strangers", "orphan-midway"],
         ["batches", "churn", "orphan-early", "disks-full", "unreachable-in-search"],
         ["two-dead"],
@@ -306,6 +319,7 @@ WAVES = {
     # The most telling scenarios of `full`, in waves for 32 cores.
     "first": [
         [*CROSSED, "zone-lost", "control-away", "repair-storm"],
+        list(SPOT),
         [*list(SERVICE)[4:], "manifest-nights", "attrition", "drains-and-joins"],
         [
             "orphan-region-moved",

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import tomllib
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
@@ -109,11 +110,12 @@ class Cluster:
         self.start(node)
         return node
 
-    def join_unlisted(self) -> str:
-        """Starts the next late node with no file edited. It stores, and has one search thread."""
+    def join_unlisted(self, *options: str) -> str:
+        """Starts the next late node with no file edited. It has one search thread."""
         node = list(self._roles)[len(self.nodes)]
         self.nodes.append(node)
-        self._unlisted[node] = ("--address", f"{self.address(node)}:{FIRST_PORT}", "--threads", "1")
+        address = f"{self.address(node)}:{FIRST_PORT}"
+        self._unlisted[node] = ("--address", address, "--threads", "1", *options)
         self.start(node)
         return node
 
@@ -121,6 +123,14 @@ class Cluster:
         """For a node that has reason to stop by itself."""
         self._record.wait(f"{node} exits", lambda: self._running[node].poll() is not None)
         return self._running.pop(node).returncode
+
+    def give_notice(self, *nodes: str) -> None:
+        """Sends SIGTERM, and records how each then ends."""
+        self._note_deaths(nodes)
+        start = self._record.now()
+        self._signal(nodes, signal.SIGTERM)
+        for node in nodes:
+            self._record.add("notice", start, node=node, code=self.wait_for_exit(node))
 
     def restart(self) -> None:
         """Kills every node that runs, and starts it again."""
@@ -153,6 +163,12 @@ class Cluster:
 
     def resume(self, *nodes: str) -> None:
         self._signal(nodes, signal.SIGCONT)
+
+    def let_run(self, node: str, seconds: float) -> None:
+        """For a paused node, which then stands still again."""
+        self._running[node].send_signal(signal.SIGCONT)
+        time.sleep(seconds)
+        self._running[node].send_signal(signal.SIGSTOP)
 
     def wipe(self, *nodes: str) -> None:
         for node in nodes:

@@ -1,4 +1,4 @@
-"""Small disks that can be filled, or lose power. Mounting them needs root."""
+"""Small disks that can be filled, stall, or lose power. Mounting them needs root."""
 
 import os
 import subprocess
@@ -43,6 +43,15 @@ class Image:
         with (self.folder / "bystander").open("ab", buffering=0) as file:
             file.write(b".")
             os.fsync(file.fileno())
+
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        """Meanwhile no write or sync ends."""
+        subprocess.run(["fsfreeze", "--freeze", self.folder], check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self.folder], check=True)
 
     @contextmanager
     def after_power_loss(self) -> Iterator[Path]:

@@ -16,7 +16,7 @@ AWAY_SECONDS = 60
 ZONES = "abc"
 
 
-def _load(trial: Trial, cluster: Cluster, seconds: int = 150) -> Load:
+def load_with_status(trial: Trial, cluster: Cluster, seconds: int = 150) -> Load:
     """With `status` running beside it, so that the record shows where the seats go."""
     load = Load(cluster.client, trial.seed, seconds)
     cluster.client.repeat(cluster.client.status, 0.5)
@@ -34,7 +34,7 @@ def heal(trial: Trial, cluster: Cluster, gone: list[str], lacking_zones: str = "
 def leader_lost(trial: Trial) -> None:
     """Control's leader is killed, paused and cut off in turn."""
     cluster = trial.cluster([STORES] * 7 + [SEARCHES] * 2, namespaces=True)
-    client, load = cluster.client, _load(trial, cluster)
+    client, load = cluster.client, load_with_status(trial, cluster)
     job = Job(client, "job", trial.seed, [60_000], 50, options=CUT)
     job.submit()
     job.wait_until_gained()
@@ -55,7 +55,7 @@ def leader_lost(trial: Trial) -> None:
 def control_away(trial: Trial) -> None:
     """Most voters are dead for a minute, which spans one job's deadline and lies within another."""
     cluster = trial.cluster([STORES] * 20 + [SEARCHES] * 2)
-    client, load = cluster.client, _load(trial, cluster)
+    client, load = cluster.client, load_with_status(trial, cluster)
     client.wait_until_whole()
     long = Job(client, "long", trial.seed, [400_000], AWAY_SECONDS + 40, small=False)
     short = Job(client, "short", trial.seed + 1, [10_000], 30, small=False)
@@ -85,7 +85,7 @@ def zone_lost(trial: Trial) -> None:
     cluster = trial.cluster(roles, repair_seconds=REPAIR_SECONDS)
     zones = {node: ZONES[index % len(ZONES)] for index, node in enumerate(cluster.nodes)}
     cluster.client.wait_until_whole()
-    start, load = trial.record.now(), _load(trial, cluster)
+    start, load = trial.record.now(), load_with_status(trial, cluster)
     jobs = every_kind_of_job(trial, cluster.client, 50)
     time.sleep(trial.chance.uniform(0, 45))
     zone = zones[cluster.control()["leader"]]
@@ -106,7 +106,7 @@ def zone_lost(trial: Trial) -> None:
 def attrition(trial: Trial) -> None:
     """Ten of fifteen storing nodes die for good, two of the load's holders at a time."""
     cluster = trial.cluster([STORES] * 15 + [SEARCHES] * 2, repair_seconds=REPAIR_SECONDS)
-    client, load = cluster.client, _load(trial, cluster, seconds=200)
+    client, load = cluster.client, load_with_status(trial, cluster, seconds=200)
     jobs = [finished_job(trial, client, "first")]
     gone: list[str] = []
     for turn in range(5):
@@ -125,7 +125,7 @@ def attrition(trial: Trial) -> None:
 def drains_and_joins(trial: Trial) -> None:
     """Every node of the cluster file is replaced in mid-job, by one that is in no file."""
     cluster = trial.cluster([BOTH] * 10, late=5)
-    client, load, first = cluster.client, _load(trial, cluster), list(cluster.nodes)
+    client, load, first = cluster.client, load_with_status(trial, cluster), list(cluster.nodes)
     old = finished_job(trial, client, "old")
     job = Job(client, "job", trial.seed, [60_000], 60, options=CUT)
     job.submit()
@@ -146,7 +146,7 @@ def drains_and_joins(trial: Trial) -> None:
 def blackout_of_eight(trial: Trial) -> None:
     """Every node dies in mid-job, and control's leader never returns. No operator comes."""
     cluster = trial.cluster([STORES] * 5 + [BOTH] * 3, repair_seconds=20)
-    client, load = cluster.client, _load(trial, cluster)
+    client, load = cluster.client, load_with_status(trial, cluster)
     old = finished_job(trial, client, "old")
     running = Job(client, "running", trial.seed + 1, [30_000], 25, options=CUT)
     running.submit()
@@ -276,7 +276,7 @@ def repair_storm(trial: Trial) -> None:
     """Random faults, long enough to start repairs, while jobs are submitted and stopped."""
     roles = [STORES] * 6 + [BOTH] * 3
     cluster = trial.cluster(roles, namespaces=True, repair_seconds=REPAIR_SECONDS)
-    client, load = cluster.client, _load(trial, cluster, seconds=250)
+    client, load = cluster.client, load_with_status(trial, cluster, seconds=250)
     weather, jobs = Weather(cluster, trial.chance), []
     client.repeat(client.jobs, 0.5)
     for turn in range(3):

@@ -1,7 +1,9 @@
 """A real job on a cluster, by `optimize` or `submit`, and what it returns."""
 
+import gzip
 import hashlib
 import json
+import lzma
 import re
 import signal
 import subprocess
@@ -19,6 +21,11 @@ from checks.record import PATIENCE_SECONDS, GaveUpError, Json
 
 SMALL = "small.qasm"
 """Few enough qubits for the judge to simulate, so its text goes into the record."""
+_PACKERS: dict[str, Callable[[bytes], bytes]] = {
+    "": bytes,
+    ".gz": gzip.compress,
+    ".xz": lzma.compress,
+}
 _PAIR = re.compile(r"q\[(\d+)\], ?q\[(\d+)\]")
 
 
@@ -70,6 +77,8 @@ class Job:
         self._options += ("--max-depth", str(max_depth)) if max_depth else ()
         self._max_depth = max_depth
         self._entries: dict[str, Json] = {}
+        self._programs: dict[str, str] = {}
+        """The file of each input that the judge simulates as a program."""
         self._id: str | None = None
         self._stop_following: Callable[[], None] = lambda: None
         self.name, self.seconds = name, seconds
@@ -88,6 +97,22 @@ class Job:
     def add(self, file: str, text: str) -> None:
         (self.inputs / file).write_text(text)
         self.names.append(file)
+
+    def add_program(
+        self, name: str, text: str, zeros: Sequence[int] = (), packed: str = ""
+    ) -> None:
+        """`packed` is the ending of a compressed file. `zeros` are declared, with all resets."""
+        (self.inputs / (name + packed)).write_bytes(_PACKERS[packed](text.encode()))
+        self.names.append(name)
+        self._programs[name] = name + packed
+        if zeros:
+            self.enter(name + packed, zero=",".join([*map(str, zeros), "resets"]))
+        self._record.add("program", circuit=f"{self.name}/{name}", text=text, zeros=list(zeros))
+
+    def simulate(self, name: str) -> None:
+        """Has the judge simulate the results of a generated input."""
+        self.names.remove(name)
+        self.add_program(name, (self.inputs / name).read_text())
 
     def add_bad(self, file: str, text: str, line: int) -> None:
         self.add(file, text)
@@ -179,6 +204,13 @@ class Job:
         while self.elapsed() < self.seconds and self.progress().get("state") != "finished":
             time.sleep(0.5)
         self._end_by("wait")
+
+    def wait_in_vain(self) -> None:
+        """For a job that cannot finish now."""
+        start = self._record.now()
+        reply = self._client.program.ask("wait", str(self.id()), "--json")
+        ending = {"code": reply.code, "details": reply.json().get("details", [])}
+        self._record.add("held up", start, job=self.name, said=reply.stderr, **ending)
 
     def stop(self) -> None:
         self._end_by("stop")
@@ -325,7 +357,8 @@ class Job:
         for circuit in report["circuits"]:
             del circuit["proof"]
             name = circuit["name"]
-            entry = self._entries.get(name, {})
+            source = self._programs.get(name, name)
+            entry = self._entries.get(source, {})
             terms = (*self._terms, *(f"--{k}={v}" for k, v in entry.items() if k != "max_depth"))
             graph = {
                 "job": self.name,
@@ -333,10 +366,12 @@ class Job:
                 "hash": _hash(out / name),
                 "cost": {field: circuit["after"][field] for field in ("two_qubit", "gates")},
                 "stale": circuit["stale"],
-                "verify": self._client.verify(self.inputs / name, out / name, *terms),
+                "verify": self._client.verify(self.inputs / source, out / name, *terms),
                 "text": (out / name).read_text() if name == SMALL else None,
                 "own_gates": bool(self._rules) or "rules" in entry or name.startswith("device-"),
             }
+            if name in self._programs:
+                graph["program"] = (out / name).read_text()
             if factor := entry.get("max_depth", self._max_depth):
                 bound = factor * _two_qubit_depth(self.inputs / name)
                 graph |= {"depth": _two_qubit_depth(out / name), "max_depth": bound}

@@ -14,6 +14,7 @@ from checks import (
     judge_outings,
     judge_rounds,
     judge_service,
+    judge_spot,
     judge_store,
     record,
 )
@@ -33,6 +34,7 @@ JUDGES = (
     judge_ledger,
     judge_service,
     judge_fleet,
+    judge_spot,
 )
 
 

@@ -9,6 +9,8 @@ from checks.evidence import Evidence, Finding, Violation
 
 LATE_SECONDS = 30
 """A fault this near to the deadline may make a result so much later."""
+POSTPONED_SECONDS = 15
+"""Circuits are postponed 10 s after the deadline, and control takes 5 s to miss a node."""
 URGENT_SECONDS = 5
 
 
@@ -57,6 +59,8 @@ def a_submitted_job_is_final_on_time(record: Evidence) -> Iterator[Finding]:
             faults = (f["end"] for f in record("fault") if job["start"] < f["end"] < seen["end"])
             last = max(faults, default=-math.inf)
             limit = max(due, last) + LATE_SECONDS if last > due - LATE_SECONDS else due
+            if record("held up", job=job["job"]):
+                limit = max(limit, due + POSTPONED_SECONDS)
             if seen["state"] != "finished" and seen["start"] > limit:
                 yield Violation("deadline", f"it runs {seen['start'] - due:.1f} s late", seen)
         running = [s for s in record("progress", job=job["job"]) if s["state"] != "finished"]

@@ -13,7 +13,10 @@ from typing import NamedTuple
 MOST_QUBITS = 12
 """In one set of qubits that gates connect."""
 
-_GATE = re.compile(r"(h|x|sx|r[xz]|rxx|rzz|c[xz]|ecr)(?:\((.*)\))? q\[(\d+)\](?:, ?q\[(\d+)\])?;")
+_GATE = re.compile(
+    r"(h|x|sx|r[xz]|rxx|rzz|c[xz]|ecr|ccx|reset)(?:\((.*)\))?"
+    r" q\[(\d+)\](?:, ?q\[(\d+)\])?(?:, ?q\[(\d+)\])?;"
+)
 _OPERATORS = {
     ast.Add: operator.add,
     ast.Sub: operator.sub,
@@ -93,8 +96,13 @@ def placed(gates: list[Gate], initial: list[int], final: list[int]) -> list[Gate
     return moved
 
 
-def equal(first: list[Gate], second: list[Gate]) -> bool:
-    """Whether both do the same to a random state, up to a global phase."""
+def equal(first: list[Gate], second: list[Gate], zeros: frozenset[int] = frozenset()) -> bool:
+    """Whether both do the same to a random state in which `zeros` are 0, up to a global phase.
+
+    Each reset is taken to find a 0.
+    """
+    start = [Gate("reset", 0, (qubit,)) for qubit in sorted(zeros)]
+    first, second = start + first, start + second
     linked: dict[int, frozenset[int]] = {}
     for qubits in {gate.qubits for gate in first + second}:
         part = frozenset(qubits).union(*(linked.get(qubit, ()) for qubit in qubits))
@@ -117,13 +125,16 @@ def _equal_on(qubits: frozenset[int], first: tuple[Gate, ...], second: tuple[Gat
     for gates in (first, second):
         state = start
         for gate in gates:
-            state = _apply(gate, bits[gate.qubits[0]], bits[gate.qubits[-1]], state)
+            controls = sum(bits[qubit] for qubit in gate.qubits[:-1])
+            state = _apply(gate, controls, bits[gate.qubits[-1]], state)
         ends.append(state)
-    phase = ends[0][0] / ends[1][0]
-    return all(abs(a - phase * b) < 1e-7 for a, b in zip(*ends, strict=True))
+    size = math.hypot(*map(abs, ends[0])) / math.hypot(*map(abs, start))
+    pairs = list(zip(*ends, strict=True))
+    phase = cmath.exp(1j * cmath.phase(sum(a * b.conjugate() for a, b in pairs)))
+    return all(abs(a - phase * b) < 1e-7 * size for a, b in pairs)
 
 
-def _apply(gate: Gate, bit: int, target: int, state: list[complex]) -> list[complex]:
+def _apply(gate: Gate, controls: int, bit: int, state: list[complex]) -> list[complex]:
     places = range(len(state))
     if gate.name == "rz":
         turn = cmath.exp(1j * gate.angle)
@@ -131,4 +142,6 @@ def _apply(gate: Gate, bit: int, target: int, state: list[complex]) -> list[comp
     if gate.name == "h":
         half = math.sqrt(0.5)
         return [(state[i ^ bit] + (-state[i] if i & bit else state[i])) * half for i in places]
-    return [state[i ^ target] if gate.name == "x" or i & bit else state[i] for i in places]
+    if gate.name == "reset":
+        return [0 if i & bit else state[i] for i in places]
+    return [state[i ^ bit] if i & controls == controls else state[i] for i in places]
