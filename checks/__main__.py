@@ -1,4 +1,4 @@
-"""Records real processes under faults, and judges the records. See docs/promise-check.md."""
+"""Records real processes under faults, and judges the records. See docs/testing.md."""
 
 import argparse
 import multiprocessing

@@ -11,14 +11,12 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [One circuit on a thousand machines](thousand-machines.md)
 - [Public circuits against the release](public-circuits.md)
 - [What each release up to 0.3.0 changed](earlier-releases.md)
-- [Cutting `search` into crates](cutting-search.md)
-- [Ending a search that no longer pays](min-gain.md)
-- [Routing by error rates](error-rates.md)
-- [Cirq and Qualtran](cirq.md)
 - [Past runs, up to `b029919`](past-runs.md)
 - [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)
 - [The work towards 0.3.0, and why it is not in the tree](work-towards-0.3.0.md)
+- [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
+- [A manual for users, and notes beside the code](manual.md)
 - [Where the documents contradicted each other, or promised less](document-verdicts.md)
 
 ## Circuits
@@ -26,14 +24,18 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Exact angles](exact-angles.md)
 - [Reading OpenQASM](reading-openqasm.md)
 - [Files that users' tools write](dialects.md)
+- [Compressed inputs](compressed-inputs.md)
 - [When a file's own gate is the standard one](standard-gates.md)
 - [Generated circuits](generated-circuits.md)
 - [The Python passes](python-passes.md)
+- [Cirq and Qualtran](cirq.md)
 - [No result is worse than its input](never-worse-than-the-input.md)
 - [One reading of a file, and old jobs checked against their files](one-reading.md)
 - [Whatever read the input reads the result](results-for-every-reader.md)
 - [Keeping syndrome extraction](syndrome-extraction.md)
 - [Qubits that are known to be 0](zeros.md)
+- [The bodies of loops, conditions and subroutines](bodies.md)
+- [Keeping Toffoli gates whole](kept-gates.md)
 - [Listing a wide pytket circuit](pytket-listing.md)
 - [OpenQASM in its own crate](qasm-crate.md)
 
@@ -62,6 +64,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [The first pass: far rotations, and as few diffs as possible](first-pass.md)
 - [Planners propose, provers prove](shared-provers.md)
+- [Cutting `search` into crates](cutting-search.md)
 - [One prover for CNOTs, X and Rz](linear-prover.md)
 - [Carrying swaps to the end](swaps.md)
 - [Joining fans](fans.md)
@@ -107,6 +110,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Swaps that a compiler has merged or respelt](merged-swaps.md)
 - [Chains and lattices that stay on their pairs](parity-checks.md)
 - [A free layout](free-layout.md)
+- [Routing by error rates](error-rates.md)
 - [Annealing routes](annealing-routes.md)
 - [Composing with pytket's maps](pytket-maps.md)
 - [Depth: a bound that chooses among gains](depth.md)
@@ -126,6 +130,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [The ledger and the check of selections](ledger.md)
 - [The proof file](proof-format.md)
+- [Which proofs are of version 6](proof-version-6.md)
 - [The serial path of a diff](diff-pipeline.md)
 - [Cheaper checks, and why not several times cheaper](cost-of-checking.md)
 - [A client that does not hold its proofs](client-memory.md)
@@ -163,18 +168,21 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Control and owners on real machines](control-on-machines.md)
 - [Finding nodes without a list](finding-nodes.md)
 - [Founding a cluster once](founding.md)
+- [A token for the first start](founding-token.md)
 - [Healing](healing.md)
 - [Workers that come and go](workers-that-go.md)
 - [Importing the clusters of earlier releases](import.md)
 - [Folders that come after the import](late-folders.md)
 - [What a node hears of the open regions](postings.md)
 - [Recovery, and which folders are foreign](recovery.md)
+- [Control adopts a job from its holders](adoption.md)
 - [The cluster's time through a blackout](blackout-time.md)
 - [Control with a thousand nodes](control-at-scale.md)
 - [A folder that ran apart while its cluster stood still](running-apart.md)
 - [Ten nights on a thousand machines](tenfold-on-machines.md)
 - [The night on 400 machines, under every kind of fault](night-under-faults.md)
 - [Deletions that may be another history's](setting-folders-aside.md)
+- [A deleted job is hidden in control](hidden-jobs.md)
 
 ## Running a job
 
@@ -191,11 +199,13 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The opening of a huge circuit: no seams, or many](opening.md)
 - [Who sees to a circuit that nobody is looking at](wardens.md)
 - [Ending on time](deadline.md)
+- [Ending a search that no longer pays](min-gain.md)
 - [A deadline that compares no two clocks](job-time.md)
 - [Replacing a circuit and its proof together](replacing-results.md)
 - [Short runs](short-runs.md)
 - [Carrying last night's diffs to tonight's inputs](carrying.md)
 - [Final means recorded](final-means-recorded.md)
+- [The last diffs of a final result](last-diffs.md)
 - [Search keeps to the memory that is spare](memory-of-proofs.md)
 - [Waits that remain](waits-that-remain.md)
 - [Three known issues of the client that no small change fixes](limits-of-the-client.md)
@@ -223,24 +233,12 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Merge blow-up, causal gaps and hot regions, measured](failures-of-scale.md)
 - [Replaying a whole cluster from a seed](cluster-simulation.md)
 - [One verdict from CI](arranging-ci.md)
+- [Each test has its own share of the processor](tests-own-share.md)
+- [Set-ups without clocks](set-ups-without-clocks.md)
 - [Tests that failed now and then, or were changed](test-verdicts.md)
 - [Are the replaced fault tests as strict?](replaced-fault-tests.md)
 - [Every feature, timed through every interface](interfaces-timed.md)
 
-## The union of two lines
-
-- [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
-- [A token for the first start](founding-token.md)
-- [A deleted job is hidden in control](hidden-jobs.md)
-- [Control adopts a job from its holders](adoption.md)
-- [Which proofs are of version 6](proof-version-6.md)
-- [Each test has its own share of the processor](tests-own-share.md)
-- [Set-ups without clocks](set-ups-without-clocks.md)
-- [The last diffs of a final result](last-diffs.md)
-- [The bodies of loops, conditions and subroutines](bodies.md)
-- [Compressed inputs](compressed-inputs.md)
-- [Keeping Toffoli gates whole](kept-gates.md)
-
 ## Bugs
 
-Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. Some [finds are yet to be fixed](open-finds.md). [The checks of 0.3.0](checks-of-0.3.0.md) say what held.
+Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. [The checks of 0.3.0](checks-of-0.3.0.md) say what held then, and [some finds](open-finds.md) were left open. The manual has [those that are open today](../docs/known-issues.md).

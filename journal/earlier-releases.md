@@ -6,7 +6,7 @@ The [changelog](../CHANGELOG.md) has their upgrade steps and formats.
 
 ### New
 
-- `--layout free` places and routes an unrouted circuit on a map, may move a routed one, and without a map may end in a permutation. Measurements follow their qubits. The proof declares where each qubit starts and ends, and `verify` accepts that only with `--layout free`. The default stays `keep`. See [layouts](../docs/layouts.md).
+- `--layout free` places and routes an unrouted circuit on a map, may move a routed one, and without a map may end in a permutation. Measurements follow their qubits. The proof declares where each qubit starts and ends, and `verify` accepts that only with `--layout free`. The default stays `keep`. See [layouts](../docs/devices.md#layouts).
 - Each circuit of `report.json`, and `verify --json`, have `layout`. It is `null` unless qubits may have moved.
 - Both passes take `layout="free"` and hand the layout on, as Qiskit's `TranspileLayout` and as pytket's implicit permutation and maps. With `proofs=FOLDER` they keep their proofs.
 - Qiskit's `RegraftPass(target=...)` takes gates, pairs and directions from a `Target`, without its dead pairs and qubits. `optimization_method="regraft"` runs it as a transpiler stage.
@@ -223,7 +223,7 @@ The [changelog](../CHANGELOG.md) has their upgrade steps and formats.
 
 ### Fewer gates
 
-- Routed circuits are [routed anew](../docs/routing.md), with proof. They are unrouted, optimised and routed again on the device's pairs, and end on the permutation that they had.
+- Routed circuits are [routed anew](../docs/devices.md), with proof. They are unrouted, optimised and routed again on the device's pairs, and end on the permutation that they had.
 - Swaps that Qiskit's levels 2 and 3 merge with a `cx` or an `rzz` are taken out where that is exact: in `cx` and `cz`, but seldom in `ecr`.
 - Pauli networks and Clifford stretches are also rebuilt on a device's pairs, for up to 32 qubits. So are the parity checks of a surface code.
 - Toffolis and CNOTs that are undone later, and whose result nothing reads, are dropped. That includes a table's unread columns. The other Toffolis of such a mirror take three CNOTs each.
@@ -251,7 +251,7 @@ The [changelog](../CHANGELOG.md) has their upgrade steps and formats.
 
 - OpenQASM 3's slices, aliases, constants and modifiers are read. Its loops, boxes, pragmas and classical code become fences, so the rest of the file is optimised.
 - Braket's and Quantinuum's files are read, and come back in their own [dialect](../docs/inputs.md#dialects). A folder also stands for its `.qasm2`, `.qasm3` and `.openqasm` files.
-- A coupling map may be comma-separated or a JSON list. `--coupling` defaults to [`auto`](../docs/routing.md), as do the Python API and both passes. The pytket pass keeps a placed circuit on its pairs, and no longer imports a private module.
+- A coupling map may be comma-separated or a JSON list. `--coupling` defaults to [`auto`](../docs/devices.md), as do the Python API and both passes. The pytket pass keeps a placed circuit on its pairs, and no longer imports a private module.
 - Results are synced. After a kill or a power loss at any instant, `--out` holds a pair that verifies; its proof file may be a [bridge](../docs/proof-format.md#bridges). A replaced file keeps its mode.
 - A circuit in `--out` that lies beside a proof of another input or library is copied to `NAME.qasm.unproved-1` before it is replaced, unless it is known to be an untouched result. A result of an earlier release gets one such copy when its input or library changes.
 - Long OpenQASM files are read and written on all cores.
@@ -261,10 +261,10 @@ The [changelog](../CHANGELOG.md) has their upgrade steps and formats.
 
 ### Clusters
 
-- A large or crowded circuit is cut into [regions](../docs/regions.md) with their own replicas, and cut anew in rounds. It keeps one best and one proof.
+- A large or crowded circuit is cut into [regions](../crates/roles/README.md#owners-and-regions) with their own replicas, and cut anew in rounds. It keeps one best and one proof.
 - In a short job a crowd shares the first pass. A long job gives up to 2.5 million gates their first pass uncut, which gains little in the first minute and ends up to 2% lower.
 - A running circuit whose group is out of reach goes on in a new group, from its checked best, even if the client has gone.
-- A circuit's extractor changes only by a saved [takeover](../docs/scheduling.md#takeovers), when it makes no progress, and workers keep their tiles through it. So the first ready replica is no longer always the extractor. Nodes have a new reading, `takeovers`.
+- A circuit's extractor changes only by a saved [takeover](../crates/roles/README.md#takeovers), when it makes no progress, and workers keep their tiles through it. So the first ready replica is no longer always the extractor. Nodes have a new reading, `takeovers`.
 - Starved nodes, and nodes behind slow links, are replaced as extractors and lose first passes that others wait for. A new group avoids nodes behind links of about 100 kB/s or less.
 - One flow control follows the store's measured rate. Unchosen diffs no longer travel with tiles; the store's merge queries are unchanged.
 - With one of a group's five machines gone, the other four go on saving after a restart, also for the catalogue. Their reads are marked `stale`, also by `store contents`, `digest` and `merges`, until the fifth is started or replaced. `status` and the errors name it.

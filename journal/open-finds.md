@@ -1,6 +1,6 @@
-# Finds that are yet to be fixed
+# Finds that were open in 0.3.0
 
-Testers, which are models, showed each on the real programs, with a control. Causes are from reading. Each gets an entry in `bugs/` with its fix. The README lists all open bugs.
+Testers, which are models, showed each on the real programs, with a control. Causes are from reading. Each gets an entry in `bugs/` with its fix. [Known issues](../docs/known-issues.md) lists the bugs that are open today.
 
 | Tester's part | Trigger and effect | Cause | Tried |
 |---|---|---|---|

@@ -328,7 +328,7 @@ so marked, and with the fifth away every answer must be.
 
 ### The whole check at 215526a
 
-One run with seed 1 took 15 minutes, in four lanes on 32 cores at loads of about 70 to 100. The binary was supplied as that commit's release build.
+One run with seed 1 took 15 minutes, in four queues on 32 cores at loads of about 70 to 100. The binary was supplied as that commit's release build.
 **77 scenarios held and `libraries-lost` failed.** No limit was changed. The panic did not come again; e700201 is meant to mend it. The thinnest
 margins were 0.16 s at a deadline, and 9.9 s of 10 without a try, in `minority-early`.
 
@@ -358,7 +358,7 @@ so a regression loosens six scenarios without failing any. Compare it with the l
 
 ### The whole check at d1edab2
 
-One run with seed 1 took 15 minutes. The binary was supplied as that commit's release build. The crowds had 7 cores, and three other lanes 15.
+One run with seed 1 took 15 minutes. The binary was supplied as that commit's release build. The crowds had 7 cores, and three other queues 15.
 **89 of 92 held**, `libraries-lost` among them. No limit was changed.
 
 **`crowd-paused` and `crowd-cut-off` took 5.71 and 7.05 s to fail over.** The second had failed on 12be0bc too, with 6.09 s. To tell load from a regression
@@ -400,12 +400,12 @@ where the time goes. In both failures the fault came before the first selection.
 
 ## The same check on `433200c`
 
-The same lanes, with 15 cores for the crowds and 17 for the rest: 90 of 92 held. `crowd-paused` and `crowd-cut-off` failed over in 3.14 and 2.53 s, but `crowd-regions-cut-off`
+The same queues, with 15 cores for the crowds and 17 for the rest: 90 of 92 held. `crowd-paused` and `crowd-cut-off` failed over in 3.14 and 2.53 s, but `crowd-regions-cut-off`
 took 5.66 s. So a crowd misses the 5 s now and then, in one scenario or another. In `orphan-midway` the recorder crashed on a half-written line; after that was mended, it held.
 
 The run before it, as the manual gave it:
 
-One run of `full` on `d1edab2`, with `b029919` as `--old` and `7cfa0ad` as `--recent`, in four lanes on 22 cores: **89 of 92 scenarios held**.
+One run of `full` on `d1edab2`, with `b029919` as `--old` and `7cfa0ad` as `--recent`, in four queues on 22 cores: **89 of 92 scenarios held**.
 No result was wrong, and nothing saved was lost.
 
 | Failed | Why |

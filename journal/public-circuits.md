@@ -250,7 +250,7 @@ Of the builds that led to `7cfa0ad`, as the manual gave them. The routed circuit
 | The [nine large circuits](../docs/performance.md#against-other-optimisers) | 28 s | 294,765; 297,510; 296,979 | 293,146; 292,893; 290,848 |
 | Four QAOA circuits on sparse graphs | 30 s | 10,360; 10,362; 10,339 | 10,212; 10,163; 10,147 |
 
-Three of the 39 are unrouted but [look routed](../docs/routing.md): `dtc_n100`, `surface_d11` and `h6_lowrank_n12`.
+Three of the 39 are unrouted but [look routed](../docs/devices.md): `dtc_n100`, `surface_d11` and `h6_lowrank_n12`.
 They now keep 33,925 to 33,999, and the first two lose nothing. With `--coupling all` they keep 20,619, against the release's 20,865.
 
 On the busy server:

@@ -98,7 +98,7 @@ These are worse than the release's:
 
 - **A large circuit in a few seconds.** After 6 s `adder_2048` and `multiplier_n400` keep more than twice as many gates, and `hwb12` 11% more.
   After 17 s the medians of the first two are within 1%.
-- **Circuits that [look routed](../docs/routing.md).** Four of the 38 are unrouted but kept on their own pairs. `su2_n100` loses nothing
+- **Circuits that [look routed](../docs/devices.md).** Four of the 38 are unrouted but kept on their own pairs. `su2_n100` loses nothing
   either way. `dtc_n100`, `h6_lowrank_n12` and `heisenberg_n225` keep 25,572 to 25,581, against the release's 19,024 to 19,040.
   With `--coupling all` they keep 18,538 to 18,620.
 - `qftmult_n32` keeps 4% more, `multiplier_n400` 3% more in 30 s, and `zzmap_n50` 0.2% more.
@@ -182,7 +182,7 @@ Less than 0.1% of the saved gain was redone or undone.
 | 100 | 680,959 | 624,554 | 591,682 | 570,795 | 555,635 | 548,840 | 547,367 | 80% |
 | 400 | 598,275 | 575,143 | 564,485 | 553,247 | 544,037 | 539,878 | 538,575 | 86% |
 
-From about `--time 140s` the first pass is [not cut](../docs/regions.md). It then takes up to a minute, and the result is lower:
+From about `--time 140s` the first pass is [not cut](../crates/roles/README.md#owners-and-regions). It then takes up to a minute, and the result is lower:
 
 | Circuit | Machines | `--time` | Left |
 |---|--:|--:|--:|
@@ -260,7 +260,7 @@ running, by the two builds in turn. So was `regraft generate --gates 2M`, which 
 | On `cluster up --nodes 8` | 231,513; 230,300; 229,970 | 229,542; 230,555; 228,827 |
 | The cut circuit, on that cluster | 473,856; 472,425; 472,744 | 473,427; 474,428; 472,568 |
 
-The medians differ by under 0.5%. Small circuits that [look routed](../docs/routing.md) lose more: see the [changelog](../CHANGELOG.md#020).
+The medians differ by under 0.5%. Small circuits that [look routed](../docs/devices.md) lose more: see the [changelog](../CHANGELOG.md#020).
 
 ## Before routing, after it, or both
 

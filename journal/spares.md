@@ -52,4 +52,4 @@ if it has answered the last call. The script then holds with deaths 30, 15 and 8
 - A stale read of a spare that has had to weigh diffs itself may be a little better than a later read of its group, if that comes back open.
 - A selection or rewrite that only an earlier release would have accepted is refused by the spare, and the copy stops there.
 
-**Since 0.4.0** there are no spares and no catalogue. Control [moves seats](../docs/protocol.md#successors) instead, and spares are only read, in imported jobs.
+**Since 0.4.0** there are no spares and no catalogue. Control [moves seats](../crates/cluster/store/README.md#successors) instead, and spares are only read, in imported jobs.

@@ -60,7 +60,7 @@ Beyond 256 machines the test network can delay a first packet between two of the
 everyone, so a live steward or holder can look silent. We take that to be the cause, but have no trace that shows it. It also means that
 the first seconds of these runs measure that network as well as regraft.
 
-`1ea8a1b` makes those waits [grow with the cluster](../docs/scheduling.md#takeovers). On the default circuit and 998 machines:
+`1ea8a1b` makes those waits [grow with the cluster](../crates/roles/README.md#takeovers). On the default circuit and 998 machines:
 
 | | Fixed waits (`c3b643a`) | Longer waits (`1e5c80f`) |
 |---|--:|--:|

@@ -10,7 +10,7 @@
 | The three workers | Searched throughout, with a third to half of a core each. They found no diff, and no diff waited in an outbox. |
 | The next gain | At 35.3 s: 74 diffs of one worker at once. Another's 112 came 3 s later. |
 
-**Cause.** No worker was idle or cut off. The lumps fit a [stay](../../docs/scheduling.md#leases): once walks slow down, a worker treks for up to its tile's share of the time left, and shows
+**Cause.** No worker was idle or cut off. The lumps fit a [stay](../../crates/roles/README.md#scheduling): once walks slow down, a worker treks for up to its tile's share of the time left, and shows
 the gain at the end. With one worker for each region, all do so at once. That is an inference, since the run had no trace. Commit `274c993` scaled a stay by the worker's share of a core, so that a starved one ends in time;
 it did not remove the pause.
 

@@ -2,26 +2,26 @@
 
 **Problem.** *The release*, `bfebd4b7`, had about 190 fixes. *The fleet line*, `296f3b10`, had control, repair, a thin client and a better search. They parted at `a729cc34`, and a plain merge has 342 conflicts.
 
-**Method.** The union began as the fleet line's tree, with both as parents. The release's changes were brought to it in eight parts, or *lanes*, and the workspace compiled after each step.
+**Method.** The union began as the fleet line's tree, with both as parents. The release's changes were brought to it in eight parts, and the workspace compiled after each step.
 The fleet line decides where code lives and how the cluster works. The release decides stored bytes, the wording of results, and what `verify` accepts.
 
-| Lane | Part |
+| Part | What |
 |---|---|
-| [1](lane-1.md) | Circuits, OpenQASM, rules and Python |
-| [2](lane-2.md) | The checker, `verify` and the promise check |
-| [3](lane-3.md) | Search, extraction, stewards and regions |
-| [4](lane-4.md) | Layouts, reports and the last check |
-| [5](lane-5.md) | Local runs, output folders and `--from` |
-| [6](lane-6.md) | The store, nodes, workers and the simulation |
-| [7](lane-7.md) | The cluster's client, and `status` |
-| [8](lane-8.md) | The import, and deletion |
+| [1](part-1.md) | Circuits, OpenQASM, rules and Python |
+| [2](part-2.md) | The checker, `verify` and the promise check |
+| [3](part-3.md) | Search, extraction, stewards and regions |
+| [4](part-4.md) | Layouts, reports and the last check |
+| [5](part-5.md) | Local runs, output folders and `--from` |
+| [6](part-6.md) | The store, nodes, workers and the simulation |
+| [7](part-7.md) | The cluster's client, and `status` |
+| [8](part-8.md) | The import, and deletion |
 
 ## Nothing lost in silence
 
 Git takes every fix for merged. So `python3 journal/union/missing.py tests` lists each test of either parent that neither exists nor has a row in `tests-*.tsv`. It lists none.
 
-`missing.py lines` lists about 5,300 lines that the release added and the union lacks, of 14,700 at the start. Most are the catalogue, the spares and their tests. Each lane's file says what reading its part found.
-Lane 7 at first read its 800 only through the release's diffs, and missed two bounds on memory that way.
+`missing.py lines` lists about 5,300 lines that the release added and the union lacks, of 14,700 at the start. Most are the catalogue, the spares and their tests. Each part's file says what reading it found.
+Part 7's 800 were at first read only through the release's diffs, and two bounds on memory were missed that way.
 
 Two readers who had written none of it judged the successors, and the tests that kept their names and changed: [part 1](review-of-tests-1.md) and [part 2](review-of-tests-2.md). Their verdicts are model-labelled.
 
@@ -59,7 +59,7 @@ A [first trial under faults](first-trial.md) had 24 nodes lose a zone, upgraded 
 
 ## What went wrong
 
-- A squash onto a newer base undid another lane's commit in silence. Six tests failed for it.
+- A squash onto a newer base undid another part's commit in silence. Six tests failed for it.
 - Removing unused compiler caches while builds ran broke one build.
-- Eight builds shared 32 cores, and took up to a quarter of an hour each. So most new cluster tests ran fewer than 20 times, and few were run without their fixes. Each lane's file has its counts.
+- Eight builds shared 32 cores, and took up to a quarter of an hour each. So most new cluster tests ran fewer than 20 times, and few were run without their fixes. Each part's file has its counts.
   Of the tests of [founding](../founding-token.md), [confirming](../bugs/control-confirmed-on-two-disks.md) and [recovery](../bugs/recover-adopted-an-undone-upgrade.md), none ran ten times, and only those that were ported ran without the fixes.
