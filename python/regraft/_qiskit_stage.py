@@ -5,11 +5,15 @@ from math import remainder, tau
 
 from qiskit.circuit import QuantumCircuit
 from qiskit.synthesis import TwoQubitWeylDecomposition
-from qiskit.transpiler import PassManager, PassManagerConfig
+from qiskit.transpiler import PassManager, PassManagerConfig, Target
 from qiskit.transpiler.passes import Collect2qBlocks, ConsolidateBlocks
 from qiskit.transpiler.preset_passmanagers.plugin import PassManagerStagePluginManager
 
+from regraft._api import listed_pairs
+from regraft._exchange import PassOptions, has_map
 from regraft._qiskit_blocks import every_step, is_sealed
+from regraft._qiskit_fit import dead_sites
+from regraft._qiskit_target import actions
 from regraft._results import CircuitReport
 
 # What rounding leaves of an angle that is 0, and the largest that the stage takes for 0.
@@ -24,6 +28,16 @@ def own_stage(config: PassManagerConfig, level: int | None) -> PassManager | Non
     return PassManagerStagePluginManager().get_passmanager_stage(
         "optimization", "default", config, 2 if level is None else level
     )
+
+
+def is_on_device(result: QuantumCircuit, target: Target | None, options: PassOptions) -> bool:
+    """Whether the device can run the stage's `result`. Qiskit routes over dead pairs and qubits,
+    and without a basis it does not route gates on three qubits or more."""
+    sites = {on for _, on in actions(result)}
+    if target is not None:
+        return not any(dead <= {*on} for dead in dead_sites(target) for on in sites)
+    pairs = {*map(frozenset, listed_pairs(options.get("coupling")))}
+    return not has_map(options) or all(len(on) < 2 or frozenset(on) in pairs for on in sites)
 
 
 def objection(circuit: QuantumCircuit, report: CircuitReport) -> str | None:

@@ -40,7 +40,7 @@ from regraft._qiskit_layout import blank_like, moved, record
 from regraft._qiskit_lines import lines_of
 from regraft._qiskit_open import opened
 from regraft._qiskit_phase import add_phase
-from regraft._qiskit_stage import objection, own_stage
+from regraft._qiskit_stage import is_on_device, objection, own_stage
 from regraft._qiskit_target import attempts, check_fit, is_placed, library, off_dead_qubits
 from regraft._results import CircuitReport
 from regraft._zeros import zero_on_wires
@@ -167,8 +167,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
 
 
 class _Stage(RegraftPass):
-    """The pass in place of the stage `theirs`. Where that does better, the pass starts again from
-    its result."""
+    """The pass in place of the stage `theirs`. Where that does better with a result that the device
+    can run, the pass starts again from that result."""
 
     def __init__(
         self, theirs: PassManager | None, target: Target | None, **options: Unpack[PassOptions]
@@ -180,6 +180,8 @@ class _Stage(RegraftPass):
         circuit = dag_to_circuit(dag)
         ours, properties = self._from(circuit)
         theirs = ours if self._theirs is None else self._theirs.run(circuit)
+        if not is_on_device(theirs, self._target, self._options):
+            theirs = ours
         if _has_more(ours, theirs) and (cause := objection(circuit, properties["regraft"])):
             message = f"Qiskit's own stage leaves fewer two-qubit gates, but {cause}"
             warnings.warn(message, RuntimeWarning, stacklevel=1)

@@ -12,6 +12,7 @@ from qiskit.transpiler.passes import GatesInBasis
 from test_layouts import assert_equal_through_its_layout, outcomes, tangle
 
 from regraft import RegraftError
+from regraft._qiskit_target import actions
 from regraft.qiskit import RegraftPass
 
 LINE = CouplingMap.from_line(5)
@@ -117,3 +118,35 @@ def test_the_plugin_needs_no_device_library(
     for step in result.data:
         on = tuple(result.find_bit(qubit).index for qubit in step.qubits)
         assert line is None or len(on) < 2 or on in set(line.get_edges())
+
+
+@pytest.mark.parametrize("gate", ["ccx", "ccz"])
+def test_the_plugin_routes_a_wide_gate_that_qiskit_leaves_whole(
+    monkeypatch: pytest.MonkeyPatch, gate: str
+) -> None:
+    """On a line the gate needs more than the six that it counts as, however long the search."""
+    monkeypatch.setattr("regraft._exchange.PASS_SECONDS", 0.3)
+    circuit = QuantumCircuit(5)
+    getattr(circuit, gate)(0, 2, 4)
+    result = transpile(circuit, coupling_map=LINE, optimization_method="regraft", seed_transpiler=1)
+    assert Operator.from_circuit(result).equiv(Operator(circuit))
+    assert {on for _, on in actions(result) if len(on) > 1} <= set(LINE.get_edges())
+
+
+@pytest.mark.parametrize("dead", [(0, 1), (3,)])
+def test_the_plugin_stays_off_what_is_dead_though_qiskit_has_fewer_gates_there(
+    monkeypatch: pytest.MonkeyPatch, dead: tuple[int, ...]
+) -> None:
+    """The circuit fits the ring of four as it is, and needs more gates on what is left."""
+    monkeypatch.setattr("regraft._exchange.PASS_SECONDS", 0.3)
+    ring = CouplingMap([(0, 1), (1, 2), (2, 3), (3, 0), (0, 4)])
+    ring.make_symmetric()
+    target = GenericBackendV2(5, ["rz", "sx", "x", "cz"], coupling_map=ring, seed=1).target
+    target["cz" if len(dead) == 2 else "measure"][dead].error = 1.0
+    circuit = QuantumCircuit(4)
+    for step in range(8):
+        circuit.ry(0.1 + step, range(4))
+        circuit.cz(step % 4, (step + 1) % 4)
+    result = transpile(circuit, target=target, optimization_method="regraft", seed_transpiler=1)
+    assert not any(set(dead) <= set(on) for _, on in actions(result))
+    assert_equal_through_its_layout(result, circuit)
