@@ -16,11 +16,8 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [A circuit with a majority and a steward ended stale](closing-waited-for-silent-replicas.md)
 - [A final best was confirmed after its client had ended](confirmation-cut-off.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](cut-circuit-needs-old-replicas.md)
-- [A later fresh result was dearer once it was spelt](dearer-once-spelt.md)
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
-- [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
-- [`explain` passed a proof that `verify` refused](explain-passed-a-damaged-proof.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
 - [`fetch` beat a result that `optimize` had called fresh](final-result-beaten.md)
@@ -59,7 +56,9 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [An adopted job had no circuits, and `fetch` exited with 0](adopted-job-had-no-circuits.md)
 - [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
+- [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
+- [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
 - [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
 - [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
@@ -73,11 +72,9 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [A group whose first nodes had all died could not be read without control](moved-group-needed-control.md)
 - [A cut circuit without its first round had a fresh best](no-first-round-read-fresh.md)
 - [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
-- [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
 - [A job that was had back after restores or purges lacked diffs, and read fresh](restored-or-purged-job-was-fresh.md)
 - [`status` called a cluster ready whose results had gone back](results-gone-back.md)
 - [A second deletion made a stale job fresh](second-deletion-cleared-a-doubt.md)
-- [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
 - [`status` misjudged the groups of `store create`](status-misjudged-created-groups.md)
 - [A job that was had back lacked diffs, and read fresh](undeleted-job-was-older-and-fresh.md)
 - [An unreadable disk beside two damaged ones gave an older best as fresh](unreadable-beside-damage.md)
@@ -96,10 +93,7 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [Control confirmed a deletion on two disks](control-confirmed-on-two-disks.md)
 - [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
 - [A copy that has run apart deletes a job of the original](copy-of-another-history.md)
-- [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
-- [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
-- [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
-- [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
+- [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
 - [A final best is beaten after two restores beside an absent node](final-best-beaten-by-four.md)
 - [A client followed a catalogue that a restored node kept alone](followed-outdated-catalogue.md)
 - [Another cluster's catalogue was merged](foreign-catalogue-merged.md)
@@ -117,7 +111,6 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [A node restored with the file of a catalogue of one confirmed saves alone](old-file-saved-alone.md)
 - [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
 - [A refused folder was changed, now and then](refused-folder-was-tidied.md)
-- [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
 - [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
@@ -134,6 +127,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 - [After a failed sync, a start acknowledged what was only in the cache](cache-after-a-failed-sync.md)
 - [Control's log had no scrub](controls-log-had-no-scrub.md)
 - [With two nodes down, one corrected bit ended all saving](corrected-bit-ended-saving.md)
+- [Damage to all five logs undid a deletion that two still held](damaged-holders-undid-a-deletion.md)
 - [One flipped bit lost a large note](flipped-bit-in-large-note.md)
 - [A frame with one flipped bit was lost if it followed worse damage](flipped-frame-after-damage.md)
 - [An index with forged checksums passed a start](forged-index-passed-a-start.md)
@@ -148,7 +142,6 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 - [Salvage dropped a diff whose parent only another replica had](salvage-dropped-a-child.md)
 - [The scrub read the page cache, so rot added up](scrub-read-the-cache.md)
 - [A failed sync did not always stop the node, and a failed read did](stop-judged-by-error-kind.md)
-- [Asking for a job back stopped a new node's catalogue](undeleting-on-an-empty-folder.md)
 
 ### Only one process knew
 
@@ -158,7 +151,6 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried gain was never reported to control](carried-gain-was-never-reported.md)
-- [A gate under two modifiers got no result](definitions-reordered.md)
 - [A piece that failed took its gain with it](failed-piece-lost-its-gain.md)
 - [An interrupted pass left its job on the cluster](interrupted-pass-left-its-job.md)
 - [After a deletion, short jobs were never searched](library-taken-for-present.md)
@@ -170,6 +162,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A run that ran out of memory left no report](out-of-memory-left-no-report.md)
 - [A killed client's unfinished files stayed for good](parts-of-killed-clients.md)
 - [A killed `rules` or `generate` left hidden files for good](parts-of-killed-commands.md)
+- [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A repeated `submit --id` compared the wrong terms](repeated-submit-compared-the-wrong-terms.md)
 - [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
 - [A restart right after a deletion kept the job's library for good](restart-kept-a-deleted-library.md)
@@ -186,10 +179,9 @@ A node that answered could not save, search or reach its peers.
 - [What answered but could not save looked well](answers-but-cannot-save.md)
 - [A client that could not reach one node never closed that node's groups](client-cut-from-steward.md)
 - [A worker that was cut off while it rested idled for 12 s](cut-off-worker-rested.md)
-- [Other users could read the data folder](data-folder-readable.md)
 - [A worker that died with a reported harvest kept its tile for 20 s](dead-holder-keeps-tile.md)
 - [Circuits whose first steward died were never searched](dead-steward-never-missed.md)
-- [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
+- [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](followed-lagging-catalogue.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
@@ -238,13 +230,25 @@ An edit, a move or a first start left two ideas of who is a member.
 - [`cluster up` on a copy used the original's nodes](up-on-a-copy.md)
 - [`cluster up` could not add a node after one was retired](up-reuses-a-name.md)
 
+### Steps came in the wrong order
+
+Something began before what it needed was there, or ended before its last step.
+
+- [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
+- [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
+- [A result was final before its extractor's review](end-without-review.md)
+- [`store export` failed after a move, though `fetch` worked](export-after-move.md)
+- [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
+- [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
+- [Asking for a job back stopped a new node's catalogue](undeleting-on-an-empty-folder.md)
+
 ### Access was too wide
 
 A key or a file allowed more than it had to.
 
 - [The client key could make a wiped replica ready](client-could-found-old-group.md)
 - [The client key could write as a replica](client-wrote-as-a-replica.md)
-- [Damage to all five logs undid a deletion that two still held](damaged-holders-undid-a-deletion.md)
+- [Other users could read the data folder](data-folder-readable.md)
 - [Keys never expire](keys-never-expire.md)
 
 ## Time and room
@@ -257,8 +261,8 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A round that did not fit made nodes refuse new circuits for good](berths-refused-a-circuit.md)
 - [A client aborted on a batch that its budget had admitted](client-outgrew-its-budget.md)
 - [A client near its memory limit now and then lost a result](compression-did-not-wait-for-memory.md)
-- [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
-- [A result was final before its extractor's review](end-without-review.md)
+- [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
+- [A job that had ended kept later ones out](ended-job-held-memory.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
 - [No job could be deleted once the disks were full](full-disks-could-not-be-emptied.md)
@@ -275,7 +279,6 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
 - [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
-- [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
 - [The client's memory budget refused what fitted, and still let many threads abort](memory-budget-refused-what-fits.md)
 - [A node's memory rose from job to job, though each was deleted](memory-rose-over-deleted-jobs.md)
 - [New jobs used up the reserve of a full catalogue, and then none could be deleted](new-jobs-ate-the-reserve.md)
@@ -311,6 +314,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 
 It was fixed where the work was not, it had no end, or the plan of the time left some work out.
 
+- [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
 - [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
@@ -364,6 +368,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [A dense crowd redoes gain](crowds-redo-gain.md)
 - [A client that was cut off wrote nothing for an input from a pipe](cut-off-client-lost-its-pipe.md)
 - [A cut-off worker with an exhausted tile idled](cut-off-worker-had-nothing-to-try.md)
+- [Circuits whose wardens were all dead went unsearched](dead-wardens-left-circuits-unsearched.md)
 - [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
 - [A fifth new job waited for an older one's first pass](fifth-new-job-waited.md)
 - [Every idle worker did the first pass of one small circuit](first-pass-of-small-circuit-repeated.md)
@@ -376,7 +381,6 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
 - [A new job got no worker during the first passes of an older one](new-job-waits.md)
 - [A worker got no standby after its job had ended](no-standby-after-a-job.md)
-- [A race switched the stages' budgets off](race-switched-budgets-off.md)
 - [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
 - [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
@@ -395,16 +399,16 @@ Signals, terminals, locks, clocks and process IDs.
 
 - [Four wrong assumptions about the outside](assumptions-about-the-outside.md)
 - [A machine whose clock had fallen back to 1970 was shut out](clock-at-1970.md)
-- [Circuits that started cold without a word](displaced-proofs.md)
-- [The verdict on an early proof hid reordered measurements](early-proof-hid-reordered-measurements.md)
-- [`store export` failed after a move, though `fetch` worked](export-after-move.md)
+- [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
+- [`store export` left its scratch folder on a signal](export-left-scratch.md)
 - [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
 - [`generate` missed a file that its caller had open](generate-missed-an-open-file.md)
 - [Closing the terminal lost a local run's search](hangup-lost-the-search.md)
 - [A terminal that had hung up, or a non-blocking pipe, gave exit 2](hung-up-or-non-blocking-output.md)
 - [A node whose host name has only an IPv6 address could not be reached](ipv6-name.md)
+- [A `rules` command that died left part of a library](killed-write-left-part-of-a-library.md)
 - [On NFS a result's lock did not lock](lock-on-nfs.md)
-- [One long line left others without an outcome](long-line-ends-save.md)
+- [A manifest's options were dropped in silence](manifest-lost-its-options.md)
 - [A data folder that was moved under its node was made anew](moved-folder-made-anew.md)
 - [Two inputs whose names are not UTF-8 shared one result](names-not-utf8.md)
 - [Commands panicked if they could not start a thread](panic-without-a-thread.md)
@@ -414,6 +418,7 @@ Signals, terminals, locks, clocks and process IDs.
 - [A slow reader got half of the report](slow-reader-cut-off.md)
 - [A cancelled Slurm job lost all its gain](slurm-cancel-lost-the-gain.md)
 - [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
+- [A library that could not be written whole stayed in place](truncated-library-stayed.md)
 - [A reader that never read blocked the program](unread-log-blocked.md)
 - [A log line that could not be written was a panic](unwritable-log.md)
 - [A run that ran out of memory left its hidden files](watcher-swept-too-early.md)
@@ -459,6 +464,7 @@ Scopes, definitions and names that clash.
 - [A free layout cancelled gates across a bare barrier in a block](cancelled-across-a-bare-barrier.md)
 - [A result held a gate that the library only defines](defined-gate-in-result.md)
 - [An `unchanged` result defined `cp` with another phase](definitions-lost-their-phase.md)
+- [A gate under two modifiers got no result](definitions-reordered.md)
 - [Loops in gates and Qibo's gates were refused, and tequila refuses sums](exports-were-refused.md)
 - [Two kept calls of different gates became calls of one](fences-of-one-text.md)
 - [Harmless names were refused](harmless-names-refused.md)
@@ -499,6 +505,7 @@ What the passes hand over and take back, which no proof covers.
 - [Results of the passes could not run on their device](passes-never-asked-the-target.md)
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
 - [The Qiskit pass and plugin refused sound inputs](plugin-failed-where-qiskit-works.md)
+- [The plugin took a result of Qiskit's that the device could not run](plugin-took-what-could-not-run.md)
 - [With a target, a fractional power became another matrix](power-took-another-root.md)
 - [The pytket pass did not cancel a rotation against its inverse](pytket-inverse.md)
 - [The pytket pass erased earlier passes' maps](pytket-maps-were-replaced.md)
@@ -519,8 +526,8 @@ They were read from the lowered or routed gates, which no longer show them.
 - [A written best was replaced by the bare input](best-fell-back-to-input.md)
 - [A cat state with no reset was only partly held](cat-state-was-partly-held.md)
 - [A map was not applied to gates in fences](coupling-skips-fences.md)
-- [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
 - [One gate against a map dropped its directions in silence](directions-dropped-in-silence.md)
+- [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
 - [Gates in fences gave no direction, and the passes did not hold them to a map](fences-off-the-map.md)
 - [`fetch` looked for syndrome extraction in the routed circuit](fetch-judged-syndromes-after-routing.md)
 - [A free layout refused teleportation, and some circuits under a library that turns no gate](free-layout-refused-teleportation.md)
@@ -551,8 +558,7 @@ The search, the store and the written file each have their own.
 - [Barriers hid a greater depth](barriers-hid-a-greater-depth.md)
 - [A running job's second fetch was dearer than its first](best-so-far-got-dearer.md)
 - [A rerun replaced a cheaper route of `rzz`](cheaper-route-of-rzz-was-replaced.md)
-- [Circuits whose wardens were all dead went unsearched](dead-wardens-left-circuits-unsearched.md)
-- [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
+- [A later fresh result was dearer once it was spelt](dearer-once-spelt.md)
 - [A result that removed no two-qubit gate was over twice as deep](deeper-for-no-two-qubit-gain.md)
 - [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
 - [Kept Quantinuum calls counted as nothing, and a cheaper result was lost](kept-calls-counted-as-nothing.md)
@@ -563,7 +569,6 @@ The search, the store and the written file each have their own.
 - [pytket's native gates came back as more `cx`](pytket-native-gates-doubled.md)
 - [An input in the library's own gates came back at a higher cost](result-dearer-than-input.md)
 - [A free layout doubled `rzz` that needed a swap](routed-rzz-doubled.md)
-- [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
 - [A circuit in `rx` and `cz` came back in `sx` and `x`](rx-device-got-sx.md)
 - [A later fresh result is dearer once it is spelt](spelt-best-is-dearer.md)
 - [The report and `verify` counted a spelt input differently](spelt-input-counted-twice.md)
@@ -579,8 +584,8 @@ The search, the store and the written file each have their own.
 It passed what it should refuse, or set no limit on its work.
 
 - [`verify` accepted two inputs in another order](annotation-taken-for-a-gate.md)
-- [`fetch` wrote an earlier job's gates, which Braket computes otherwise](earlier-job-in-braket.md)
-- [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
+- [The verdict on an early proof hid reordered measurements](early-proof-hid-reordered-measurements.md)
+- [`explain` passed a proof that `verify` refused](explain-passed-a-damaged-proof.md)
 - [`fetch --inputs` ignored the file of a placed or `unchanged` circuit](fetch-skipped-placed-circuits.md)
 - [The limit on work left out lemmas and the sum of phases](lemmas-and-phases-were-free.md)
 - [`verify` accepted malformed lemmas, and `explain --lemma` any input](lemmas-unchecked.md)
@@ -603,7 +608,6 @@ Its memory is bounded, so its choice depended on the order of arrival.
 
 - [The best of three diffs depended on their order of arrival](best-depended-on-arrival-order.md)
 - [The best depended on when the extractor began](best-depends-on-timing.md)
-- [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
 - [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
 - [Unrelated merges brought the order of arrival back](merges-crowded-out-contenders.md)
 - [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
@@ -620,7 +624,7 @@ Its memory is bounded, so its choice depended on the order of arrival.
 Overflows, quadratic time and plans that could not be proved.
 
 - [The checker's limits refused the router's own work](checker-refused-long-routes.md)
-- [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
+- [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
 - [A library that defines `h` with T gates raised the T count](defined-gate-hid-rotations.md)
 - [Sums of symbols took memory as the square of the circuit](long-sums.md)
 - [The sizes of mirror batches overflowed](mirror-sizes-overflowed.md)
@@ -629,8 +633,10 @@ Overflows, quadratic time and plans that could not be proved.
 - [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
 - [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
 - [A fractional power of zero was refused](power-of-zero.md)
+- [A race switched the stages' budgets off](race-switched-budgets-off.md)
 - [The score of a long route overflowed](route-score-overflowed.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
+- [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
 - [A shuffle gave two entanglers one time](shuffle-gave-two-gates-one-time.md)
 - [A batch of thousands was not read in time under a hardware library](speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](spelling-overruns-time.md)
@@ -648,40 +654,35 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A cheaper result on other pairs was replaced with no copy](cheaper-result-off-the-map.md)
 - [A cheaper result that verified was replaced by a worse one](cheaper-result-replaced.md)
 - [A run could keep its own checkpoint](checkpoint-kept.md)
-- [Directions were taken from the lowered gates](directions-from-lowered-gates.md)
-- [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
+- [Circuits that started cold without a word](displaced-proofs.md)
+- [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
 - [A user's own report was replaced](foreign-report-replaced.md)
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
 - [A proof that would have served was passed over](good-proof-was-passed-over.md)
 - [A kept result did not suit the run's map](kept-result-did-not-suit-the-map.md)
 - [A rerun kept an earlier release's result with more T gates than its input](kept-result-had-more-t-gates.md)
 - [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
-- [A `rules` command that died left part of a library](killed-write-left-part-of-a-library.md)
-- [A manifest's options were dropped in silence](manifest-lost-its-options.md)
 - [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
 - [A night that could not begin broke the chain of folders](missing-input-broke-the-chain.md)
 - [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
-- [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
-- [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
 - [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
 - [A file of rewrites was replaced without a copy](rewrites-file-replaced.md)
 - [A damaged proof could be kept as checked](rotten-proof-kept.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](shared-rewrites-lost.md)
-- [A library that could not be written whole stayed in place](truncated-library-stayed.md)
 - [A cheaper result that could not be judged was replaced](unjudged-result-replaced.md)
 
 ### An earlier release's data was read by today's rules
 
 It had stored less, or meant something else.
 
-- [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
 - [A rerun replaced an earlier release's cheaper result, and its annotated page](earlier-folder-overwritten.md)
 - [An earlier job's right result did not read back, even with `--force`](earlier-job-did-not-read-back.md)
-- [A job that had ended kept later ones out](ended-job-held-memory.md)
+- [`fetch` wrote an earlier job's gates, which Braket computes otherwise](earlier-job-in-braket.md)
+- [`verify` refused right results of `e74ece1` for files with no include](equal-braket-results-refused.md)
 - [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
 - [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
 - [`fetch --inputs` refused the file of a job that `a729cc34` had placed](fetch-refused-the-file-of-a-placed-job.md)
@@ -716,8 +717,8 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [`compare` overlooked an input that had failed](compare-overlooked-a-failed-input.md)
 - [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
-- [`verify` refused right results of `e74ece1` for files with no include](equal-braket-results-refused.md)
-- [`store export` left its scratch folder on a signal](export-left-scratch.md)
+- [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
+- [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
 - [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [`fetch` blamed the owner for full disks](fetch-blamed-the-owner-for-full-disks.md)
 - [`fetch` reported nothing as carried](fetch-reported-nothing-as-carried.md)
@@ -743,6 +744,16 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [The count of tries stood still while workers searched](tries-stood-still.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
 - [Carried gain was reported as saved and undone](carried-gain-counted-twice.md)
+
+### One failure was taken for another
+
+A refusal, a lack of room or a lost machine was handled as if it meant something else.
+
+- [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
+- [One long line left others without an outcome](long-line-ends-save.md)
+- [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
+- [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
+- [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
 
 ### The test was wrong
 
