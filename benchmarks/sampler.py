@@ -3,7 +3,7 @@
 Run it on every machine of a cluster, and give the files to `benchmarks.time_spent`.
 It needs only the standard library.
 
-    t        The Unix time at the end of the sample. Each of the next four is what has accrued in it.
+    t        The Unix time at the end of the sample. The next four have accrued in it.
     cpu      Milliseconds of all cores, by the kernel's states
     threads  Milliseconds of processor time of the program's threads, by name
     io       Bytes `sent`, `received` and `written`, and milliseconds in which a `disk` was busy
@@ -87,10 +87,9 @@ def metrics(port: int) -> dict[str, float]:
     return totals
 
 
-def stat(path: str) -> tuple[str, str, int]:
+def stat(folder: Path) -> tuple[str, str, int]:
     """The name of a process or thread, its state, and its milliseconds of processor time."""
-    with open(path, "rb", buffering=0) as file:
-        head, _, tail = file.read().decode(errors="replace").rpartition(") ")
+    head, _, tail = (folder / "stat").read_bytes().decode(errors="replace").rpartition(") ")
     fields = tail.split()
     return head.partition("(")[2], fields[0], TICK_MS * (int(fields[11]) + int(fields[12]))
 
@@ -100,30 +99,28 @@ class Threads:
 
     def __init__(self, program: str) -> None:
         self.program, self.running = program, 0
-        self.others: set[str] = set()
-        self.used: dict[str, int] = {}
+        self.others: set[Path] = set()
+        self.used: dict[Path, int] = {}
 
     def accrued(self) -> Counter[str]:
         """What a thread used after its last sample is under `ended`."""
         before, self.used, self.running, totals = self.used, {}, 0, Counter[str]()
-        pids = set(filter(str.isdigit, os.listdir(PROC)))
-        self.others &= pids
-        for pid in pids - self.others:
+        processes = {it for it in PROC.iterdir() if it.name.isdigit()}
+        self.others &= processes
+        for process in processes - self.others:
             with suppress(OSError, IndexError):
-                name, state, whole = stat(f"/proc/{pid}/stat")
+                name, state, self.used[process] = stat(process)
                 if name != self.program:
                     # A process that has just been forked may yet become the program.
-                    self.used[pid] = 0
-                    self.others |= {pid} & before.keys()
+                    if process in before:
+                        self.others.add(process)
                     continue
                 self.running += state not in "TZ"
-                self.used[pid] = whole
-                totals["ended"] += whole - before.get(pid, 0)
-                for thread in os.listdir(f"/proc/{pid}/task"):
+                totals["ended"] += self.used[process] - before.get(process, 0)
+                for thread in (process / "task").iterdir():
                     with suppress(OSError, IndexError):
-                        path = f"/proc/{pid}/task/{thread}/stat"
-                        name, _, self.used[path] = stat(path)
-                        more = self.used[path] - before.get(path, 0)
+                        name, _, self.used[thread] = stat(thread)
+                        more = self.used[thread] - before.get(thread, 0)
                         totals[name] += more
                         totals["ended"] -= more
         return Counter({name: ms for name, ms in totals.items() if ms})

@@ -1,4 +1,4 @@
-"""Submits a batch to a running cluster, watches it, fetches it and verifies it, and notes the times.
+"""Submits a batch to a running cluster, watches, fetches and verifies it, and notes the times.
 
 It writes `course.json` and the results into `--out`, for `benchmarks.time_spent`.
 It needs only the standard library.
@@ -31,7 +31,11 @@ class Course:
     def run(self, *words: str | Path) -> str:
         began = self.now()
         done = subprocess.run([self.args.program, *words], stdout=subprocess.PIPE, text=True)
-        self.commands[str(words[0])] = {"began": began, "ended": self.now(), "code": done.returncode}
+        self.commands[str(words[0])] = {
+            "began": began,
+            "ended": self.now(),
+            "code": done.returncode,
+        }
         return done.stdout
 
     def look(self, job: str) -> bool:
