@@ -70,3 +70,7 @@ All 300 results were final after 116 s, and valid. **They have 6,630,074 two-qub
 | The disk is busy, % of the time | 16.15; 21.95 | 0.08; 0.17 |
 | Peak memory, GiB | 7.21; 9.46 | 0.30; 0.78 |
 | Replicas on disk, GiB | 2.62; 3.50 | 0.00; 0.00 |
+
+## A fifth question
+
+The candidate for the release has changed how large routed circuits are searched, and how a killed owner is replaced. Both two-minute and 20-machine counts missed by under 0.6%, so: **does the candidate reach either?**
