@@ -9,68 +9,140 @@ One machine has 32 cores and one disk, and a night has 400 of each. So it leaves
 2. **Do 20 machines, storing ones included, leave no more than 6,628,089 in 20 minutes?** Twenty processes on the server share its memory and have no tunnels to pay for, so they would flatter the answer.
 3. **Is every result of a night on 400 final, valid and on time, while workers come and go and storing nodes stall?** What is the count, the slowest 1% of saves, and the share of search that is lost?
 4. For each of them: how far is the job from the hardware's limit, and what do the machines do meanwhile?
+5. The first runs, at `d5d6f61e`, missed both counts by under 0.6%. Then the search of routed circuits and the replacing of owners changed. Does `c2342fc8` reach them?
 
 ## The method
 
-Every job was `generate --night`, with the library imported from `nam_325_ecc.json`, on a new cluster. Each figure is from one run. The machines are virtual, with 4 GiB a core.
-Their processors differ by up to a factor of two, and their traffic goes through tunnels that take some of their cores.
+Every job was `generate --night`, with the library imported from `nam_325_ecc.json`, on a new cluster of a release build. Each figure is from one run. The machines are virtual, with 4 GiB a core.
+Their processors differ by up to a factor of two, their hosts take some of their time, and their traffic goes through tunnels on their own cores.
 
+- **400 machines** are nine of eight cores that store, in three zones and with `search=no`, and 391 of one core that only search. That is 463 cores.
 - `benchmarks/sampler.py` ran on each machine, and read the kernel's counters and each thread's processor time once a second.
-- `benchmarks/timed_night.py` ran `submit`, `jobs`, `fetch` and `verify` on a client of eight cores. It sees a circuit's state up to 2 s late, or 0.4 s near the start and the end.
+- `benchmarks/timed_night.py` ran `submit`, `jobs`, `fetch` and `verify` on a client of eight cores. It sees a circuit's state up to 2 s late, or about 0.4 s near the start and the end.
 - Workers logged each save. `benchmarks/time_spent.py` makes the tables from all three.
 
-## 400 machines in two minutes
+The spot night had these faults. A worker was replaced as a process, with a new name, port, folder and cache, on the same machine.
 
-A release build at `d5d6f61e`, and no fault. Nine machines of eight cores stored, in three zones, with `search=no`. The other 391 had one core.
-All 300 results were final after 116 s, and valid. **They have 6,630,074 two-qubit gates, which misses 6,628,089 by 0.03%.**
+| Seconds | Fault |
+|--:|---|
+| 0 to 300 | A quarter of the workers arrive. |
+| Throughout | A tenth are replaced each minute, after SIGTERM, SIGKILL or SIGSTOP. There were 1,406 names. |
+| 210 | A storing node's disk is frozen, for good. |
+| 275 | Another of its zone reaches only control's leader and the client, for good. |
+| 332 | A worker's disk is held to ten operations a second. |
+| 570 | All workers are killed. New ones come from 750 to 780. |
+| 1,193 | That zone and a third of the workers freeze, with their sockets open. |
 
-| Seconds from the start of `submit` | Of | Half | 90% | The last |
-|---|--:|--:|--:|--:|
-| A circuit is open | 300 | 5.2 | 5.2 | 7.0 |
-| A machine searches | 391 | 3.4 | 5.4 | 8.4 |
-| A machine's first save | 391 | 4.7 | 13.4 | 28.3 |
-| A circuit's first checked gain | 300 | 8.0 | 18.4 | 26.3 |
-| A machine's last save | 391 | 115.7 | 115.9 | 115.9 |
-| A circuit is final | 300 | 115.3 | 116.4 | 116.4 |
+## The table
 
-| Command | Began | Ended | Exit code |
-|---|--:|--:|--:|
-| submit | 0.0 | 5.13 | 0 |
-| fetch | 116.39 | 139.15 | 0 |
-| verify | 139.15 | 158.42 | 0 |
+Both jobs are of `c2342fc8`, on 400 machines. All 300 results of each were final, on time and valid.
 
-| Milliseconds | Of | Typical | Slowest 1% | The slowest |
-|---|--:|--:|--:|--:|
-| The whole save | 32,960 | 28 | 1,000 | 5,400 |
-| Admission by the steward | 32,960 | 4 | 655 | 5,200 |
-| The store | 32,960 | 21 | 623 | 2,770 |
-
-| Core-seconds up to 116 s | 9 that store | 391 that only search |
+| | The spot night, `--time 20m` | No fault, `--time 2m` |
 |---|--:|--:|
-| Search | 0 (0.0%) | 41,016 (89.6%) |
-| Idle: no call to serve | 4,318 (51.1%) | 0 (0.0%) |
-| Outside the node: network, kernel and sampler | 795 (9.4%) | 1,118 (2.4%) |
-| Replicas: checking and storing diffs | 1,600 (18.9%) | 0 (0.0%) |
-| Idle: before the first tile | 0 (0.0%) | 1,365 (3.0%) |
-| Calls, TLS, control and libraries | 472 (5.6%) | 670 (1.5%) |
-| Taken by the host | 395 (4.7%) | 562 (1.2%) |
-| Idle: between tiles | 0 (0.0%) | 708 (1.5%) |
-| Stewards: extraction and tiles | 457 (5.4%) | 0 (0.0%) |
-| Owners: reading, checking and writing | 280 (3.3%) | 77 (0.2%) |
-| Idle: after the last tile | 0 (0.0%) | 236 (0.5%) |
-| Waiting for the disk | 73 (0.9%) | 1 (0.0%) |
-| Other and short-lived threads | 59 (0.7%) | 14 (0.0%) |
+| Left, of 14,648,732 | **6,434,461** | **6,613,808** |
+| All final after | 1,190 s | 117 s |
+| The limit, for the work that it did | 873 s | 89 s |
+| The time over that limit | 1.4 | 1.3 |
+| `fetch` and `verify`; their limit | 66 s; 61 s | 48 s; 43 s |
+| Saved gain that was redone or undone | 5.8% | 4.1% |
+| Marked `incomplete` | 2 | 1 |
+| Proofs | 1.9 GiB | 1.2 GiB |
 
-| The median machine; the highest | that store | that only search |
+A job uses the time that it is given, so its limit is that for the same work. It is the processor time of search, less the share of gain that was redone or undone, plus that of replicas, stewards and owners, spread over all cores.
+That is 339,000 core-seconds over the 388 cores that the night had on average, and 41,100 over 463. The client's limit is its own processor time over its eight cores. Neither disks nor links come near a limit.
+[A stricter limit](#what-stands-in-the-way) asks how little work could give the same count.
+
+| Seconds from the start of `submit`: half; 90%; the last | The spot night | Two minutes |
 |---|--:|--:|
-| Busy cores, on average | 3.52; 4.29 | 0.94; 0.97 |
-| Busy cores, in the worst ten seconds | 6.28; 7.51 | 1.00; 1.00 |
-| Sent, MB a second | 29.98; 35.72 | 0.08; 0.45 |
-| Written, MB a second | 30.85; 41.32 | 0.72; 1.19 |
-| The disk is busy, % of the time | 16.15; 21.95 | 0.08; 0.17 |
-| Peak memory, GiB | 7.21; 9.46 | 0.30; 0.78 |
-| Replicas on disk, GiB | 2.62; 3.50 | 0.00; 0.00 |
+| The cluster is ready, counted from the nodes' start | 4.7 | 1.8 |
+| All is uploaded | 3.9 | 5.1 |
+| A circuit is seen open, once the upload has ended | 4.3; 4.3; 6.7 | 5.2; 5.2; 5.9 |
+| A machine searches | 3.5; 157; 301 | 3.6; 6.6; 8.6 |
+| A machine's first save | 4.7; 156; 300 | 4.6; 14.6; 21.0 |
+| A circuit's first checked gain | 7.0; 12.5; 34.8 | 7.1; 13.9; 41.3 |
+| A machine's last save | 1,184; 1,186; 1,186 | 115.6; 115.8; 116.0 |
+| A circuit is final | 1,187; 1,189; 1,190 | 115.3; 116.6; 116.6 |
+| `fetch` has ended | 1,227 | 143 |
+| `verify` has ended | 1,256 | 164 |
 
-## A fifth question
+| Milliseconds: typical; the slowest 1%; the slowest | The spot night, 41,309 saves | Two minutes, 29,479 saves |
+|---|--:|--:|
+| A worker's save | 23; 417; 2,700 | 36; 1,400; 9,200 |
+| Its wait for the steward | 3; 274; 2,500 | 5; 867; 8,800 |
+| Its wait for the store | 16; 252; 2,300 | 26; 693; 3,800 |
 
-The candidate for the release has changed how large routed circuits are searched, and how a killed owner is replaced. Both two-minute and 20-machine counts missed by under 0.6%, so: **does the candidate reach either?**
+A worker searches on while it saves. A save that its worker did not live to finish is not counted.
+
+| Share of the cores, until 90% are final | Night: workers | Night: storing | Two minutes: workers | Two minutes: storing |
+|---|--:|--:|--:|--:|
+| Computing: search | 76.3% | | 88.8% | |
+| Computing: replicas check and store diffs | | 2.8% | | 16.1% |
+| Computing: stewards | | 2.2% | | 5.2% |
+| Computing: owners, and short-lived threads | 0.1% | 0.6% | 0.2% | 3.2% |
+| Sending: calls and TLS, with control and the loading of libraries | 0.8% | 2.2% | 1.4% | 5.2% |
+| Sending: tunnels and kernel, with the sampler | 1.7% | 4.6% | 2.2% | 8.4% |
+| Waiting for the disk | 0.0% | 0.2% | 0.0% | 0.9% |
+| Waiting for the host | 1.1% | 5.2% | 1.7% | 12.5% |
+| Waiting for the first tile | 0.2% | | 2.9% | |
+| Waiting between tiles, or to join | 0.4% | | 2.0% | |
+| Waiting for the job's end | 0.3% | | 0.7% | |
+| Waiting for a call | | 82.1% | | 48.6% |
+| Taken away | 19.1% | | | |
+
+**Why the last were last.** There is no long tail: at most 1.4 s pass from 90% of the results to the last. Each node writes its circuits one after another, planned backwards from the deadline, so the last were last by plan.
+The night's last machines to search had arrived late. In both jobs the last three circuits to gain were small routed ones, which show nothing until a lap ends.
+
+**What the faults cost.** Workers searched for 94.4% of the time in which they ran. Of that search, 3.5% never reached the report, against 2.3% with no fault.
+Circuits had new owners 7 s after the disk froze, 7 to 12 s after the cut, and 2 s after all workers were killed. The 270 workers that had notice left within 0.8 s. No calm night of 20 minutes was run to compare counts with.
+
+**The last fault missed the job,** which had ended 3 s before. It only showed that `fetch` works without that zone. The next section has jobs that it did hit.
+
+## A zone in the last seconds
+
+The same faults in a job of four minutes, with the zone frozen 7 s before the deadline. All results were final and valid, but **both runs were late.**
+
+| | `d5d6f61e` | `c2342fc8` |
+|---|--:|--:|
+| Left | 6,606,608 | 6,581,132 |
+| Late | 12, by up to 10.7 s | 33, by up to 6.9 s |
+| Marked `incomplete` | 99 | 38 |
+| The frozen node's owners were replaced after | 5.1 s | 5.5 s |
+
+In the first run the late circuits were the frozen node's. One had a million gates, and its successor took 12.6 s to read, check and save it. The closing of the others took up to 6 s, where 0.1 s is usual.
+In the second, the frozen node's circuits were on time. All 33 were on one storing machine whose host took 50 to 85% of its cores just then. It still made progress, so it kept them. Neither cause is fixed.
+
+Both runs had fewer workers than planned, by faults of our script. In the first, 28 of 1,402 found their metrics port taken. In the second, 165 met the previous cluster while it still ran, and were then rightly refused until they were replaced.
+
+## Can nine machines store for 391?
+
+Yes, with eight cores each. Together they used 47 cores in the worst ten seconds, near the start, and about ten later in a night. One had up to 12 GiB of memory and 6.2 GiB of replicas, and sent 35 MB a second on average in the short job.
+So allow **one storing core for eight workers, and 16 GiB for each of nine machines.** Four cores each were not tried.
+
+With two cores each the cluster thrashes. Both columns are `--time 2m` at `d5d6f61e`. The nodes were pinned, so their tunnels still had other cores.
+
+| Cores of a storing node | 8 | 2 |
+|---|--:|--:|
+| Left | 6,630,074 | 8,786,974 |
+| Late | None | 158, by up to 12 s |
+| Marked `incomplete` | None | 211 |
+| A save: typical; the slowest 1% | 28 ms; 1.0 s | 1.0 s; 31 s |
+| Takeovers of stewards | 34 | 1,227 |
+| Saved gain that was redone or undone | 5.4% | 23.6% |
+
+Every result was still final and valid. The takeovers suggest the cause: a steward that is only short of processor time is taken for a failed one, and its successor is as short of it. That is not fixed.
+
+We had expected all owners on the storing nodes. But a node with `search=no` counts as one core for owners, whatever it has, so about half began on workers. They moved to the storing nodes when all workers went.
+
+## Twenty machines
+
+Twenty machines of one core stored and searched, with `--time 20m` and no fault, at `d5d6f61e`. All 300 results were final by 1,199 s and valid. **They have 6,662,989 gates, which misses 6,628,089 by 0.5%.**
+Search had 67.5% of the cores, replicas, stewards and owners 12.1%, calls and tunnels 13.9%, and the hosts 5.1%. 73 results were marked `incomplete`.
+
+## What stands in the way
+
+Machines are busy, and not waiting. But twenty machines left only 0.7% more than 400 did in two minutes, with 19,000 core-seconds of work. On 463 cores that is 41 s, so by this stricter limit two minutes are 2.8 times too long.
+
+## No run on 1,000 machines
+
+Control now forgets workers and relays requests, and owners prefer storing nodes. The spot night tested each of those, with 1,406 names and 391 workers lost at once. The limit that it found is the storing nodes' cores for each worker, which 400 machines show.
+So we did not borrow 1,000. That leaves [ten nights](tenfold-on-machines.md) unmeasured on this build, and each family's gain in them still unknown.
