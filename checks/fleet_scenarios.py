@@ -65,12 +65,20 @@ def control_away(trial: Trial) -> None:
     short.wait_until_gained()
     long.groups[0].watch()
     dead = cluster.most_voters()
+
+    def extracted() -> int:
+        """From `status`, since `store best` shows only what control has accepted."""
+        rows = client.status()["circuits"]
+        return int(next(row["best_cost"]["two_qubit"] for row in rows if row["job"] == long.id()))
+
     with away(cluster, "killed", *dead):
-        start, first = trial.record.now(), long.groups[0].best().get("cost")
+        start = trial.record.now()
+        long.groups[0].best()
         with without_control(trial, short, running=True):
             with trial.window("no control", cluster.others(dead), seconds=AWAY_SECONDS):
                 Job(client, "refused", trial.seed, [], 10).submit(possible=False)
-                trial.record.wait("a new best", lambda: long.groups[0].watched.get("cost") != first)
+                first = extracted()
+                trial.record.wait("a new best", lambda: extracted() < first)
                 long.fetch()
             trial.record.add("crowd", start, nodes=cluster.nodes[-2:])
             short.fetch()
