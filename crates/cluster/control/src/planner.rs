@@ -63,6 +63,8 @@ pub struct Planner {
     planned_ms: u64,
     /// When each node was last heard, and in what condition; or else when it was first seen to be a member.
     heard: BTreeMap<NodeId, (u64, Option<Condition>)>,
+    /// When each node closed its connection, if it has not been heard since.
+    hung_up: BTreeMap<NodeId, u64>,
     /// The size that the cluster has lately had, and until when that counts. Nodes keep its slower pace until their next orders.
     former_size: (usize, u64),
     spared: BTreeSet<NodeId>,
@@ -80,6 +82,7 @@ impl Planner {
             most_heard_ms: None,
             planned_ms: now_ms,
             heard: BTreeMap::new(),
+            hung_up: BTreeMap::new(),
             former_size: (0, now_ms),
             spared: BTreeSet::new(),
             slow: BTreeSet::new(),
@@ -114,7 +117,23 @@ impl Planner {
             Condition::Up
         };
         self.heard.insert(beat.node, (now_ms, Some(condition)));
+        self.hung_up.remove(&beat.node);
         Ok(())
+    }
+
+    /// Notes that `node` has closed the connection of a heartbeat that came by `came_ms`.
+    pub fn hear_hang_up(&mut self, node: NodeId, came_ms: u64, now_ms: u64) {
+        if self.heard.get(&node).is_some_and(|it| it.0 <= came_ms) {
+            self.hung_up.entry(node).or_insert(now_ms);
+        }
+    }
+
+    /// Whether the process of `node` has ended. One that has only lost its connection calls again at once.
+    fn has_ended(&self, node: NodeId, now_ms: u64) -> bool {
+        self.hung_up.get(&node).is_some_and(|&at_ms| {
+            let silent_ms = now_ms.saturating_sub(at_ms.max(self.listening_since_ms));
+            silent_ms >= Heartbeat::gap_ms(self.former_size.0) / 2
+        })
     }
 
     /// What to propose now. Call it at least once a second, each time after its last commands are applied.
@@ -131,6 +150,7 @@ impl Planner {
         self.planned_ms = now_ms;
         self.heard
             .retain(|node, _| state.nodes().contains_key(node));
+        (self.hung_up).retain(|node, _| state.nodes().contains_key(node));
         for &node in state.nodes().keys() {
             self.heard.entry(node).or_insert((now_ms, None));
         }

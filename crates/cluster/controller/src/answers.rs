@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use regraft_control::{Fate, JobFence, JobKey, NodeId, Refusal, State, Version};
+use regraft_control::{
+    Command, Fate, Fence, JobFence, JobKey, NewGroup, NodeId, Outcome, Refusal, State, Version,
+};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -31,26 +33,19 @@ impl Leader<'_> {
         let log = self.log;
         Ok(match request {
             Request::Propose(commands) if commands.iter().any(is_promise) => {
+                // Its first groups will wait for the verdicts.
+                if commands.iter().any(|it| matches!(it, Command::Submit(..))) {
+                    log.glance(|state, _| self.term.test_links(state, self.address))?;
+                }
                 await_disks(log).await?;
                 let outcomes = self.enqueue(Work::Propose(commands), bytes).await?;
                 self.term.promised.await_copies(log).await?;
-                outcomes
+                Answer::Outcomes(outcomes)
             }
-            Request::Propose(commands) => self.enqueue(Work::Propose(commands), bytes).await?,
-            Request::Place(groups) => {
-                while log.consensus().is_some()
-                    && log.glance(|it, _| self.term.awaits_holders(it))?
-                {
-                    sleep(HOLDERS_GAP).await;
-                }
-                let time_ms = log.glance(|state, _| {
-                    self.term.test_links(state, self.address);
-                    let jobs = groups.iter().filter_map(|it| state.jobs().get(&it.job));
-                    jobs.map(|it| it.submission.time_ms).min().unwrap_or(0)
-                })?;
-                self.term.await_link_tests(time_ms).await;
-                self.enqueue(Work::Place(groups), bytes).await?
+            Request::Propose(commands) => {
+                Answer::Outcomes(self.enqueue(Work::Propose(commands), bytes).await?)
             }
+            Request::Place(groups) => self.place(groups, bytes).await?,
             Request::Link(node, is_slow) => {
                 self.term.note_link(node, is_slow);
                 Answer::Noted
@@ -99,6 +94,7 @@ impl Leader<'_> {
             }
             Request::Watch(job, since) => self.watch(job, since).await?,
             Request::Circuit(id) => Answer::Brief(log.read(|state| state.brief(id)).await??.into()),
+            Request::Start(fence) => self.start(fence).await?,
             Request::Groups(job) => Answer::Groups(log.read(|state| state.seatings(job)).await?),
             Request::Seats(groups) => {
                 let seats = |state: &State| groups.iter().map(|&it| state.seats(it)).collect();
@@ -124,7 +120,40 @@ impl Leader<'_> {
         })
     }
 
-    async fn enqueue(&self, work: Work, bytes: usize) -> Result<Answer, Error> {
+    async fn place(&self, groups: Vec<NewGroup>, bytes: usize) -> Result<Answer, Error> {
+        let log = self.log;
+        while log.consensus().is_some() && log.glance(|it, _| self.term.awaits_holders(it))? {
+            sleep(HOLDERS_GAP).await;
+        }
+        let time_ms = log.glance(|state, _| {
+            self.term.test_links(state, self.address);
+            let jobs = groups.iter().filter_map(|it| state.jobs().get(&it.job));
+            jobs.map(|it| it.submission.time_ms).min().unwrap_or(0)
+        })?;
+        self.term.await_link_tests(time_ms).await;
+        let ids = Vec::from_iter(groups.iter().map(|it| it.id));
+        let outcomes = self.enqueue(Work::Place(groups), bytes).await?;
+        log.glance(|state, _| {
+            let seats = |(outcome, id): (Outcome, _)| outcome.map(|_| state.seating(id));
+            Answer::Placed(outcomes.into_iter().zip(ids).map(seats).collect())
+        })
+    }
+
+    /// Any state in which the circuit has this epoch has all that its earlier owners did, so no voter need be asked.
+    async fn start(&self, Fence { circuit, epoch }: Fence) -> Result<Answer, Error> {
+        let start = |state: &State| {
+            let brief = state.brief(circuit)?;
+            let files = (brief.circuit.input).and_then(|it| state.seating(it.files.group));
+            Ok::<_, Refusal>((brief, files))
+        };
+        let start = match self.log.glance(|state, _| start(state))? {
+            Ok(seen) if seen.0.circuit.epoch == epoch && seen.1.is_some() => seen,
+            _ => self.log.read(start).await??,
+        };
+        Ok(Answer::Start(start.into()))
+    }
+
+    async fn enqueue(&self, work: Work, bytes: usize) -> Result<Vec<Outcome>, Error> {
         let (outcomes, applied) = oneshot::channel();
         let waiting = Waiting {
             work,
@@ -136,10 +165,7 @@ impl Leader<'_> {
             .send(waiting)
             .await
             .map_err(|_| Error::NoLeader)?;
-        applied
-            .await
-            .map(Answer::Outcomes)
-            .map_err(|_| Error::NoLeader)
+        applied.await.map_err(|_| Error::NoLeader)
     }
 
     /// Looks at a state whose [promises](crate::promises) the loss of two disks cannot undo.

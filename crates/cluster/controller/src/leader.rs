@@ -27,6 +27,8 @@ use crate::term::Term;
 
 /// The pause before a leader whose proposal has failed tries again.
 const RETRY: Duration = Duration::from_millis(500);
+/// A leader whose proposals take so long, and whose node has stalled, hands over.
+const SLOW_PROPOSAL: Duration = Duration::from_secs(1);
 /// The time is logged this often while a job runs, so a new leader's clock is at most that late.
 const TICK_MS: u64 = 1_000;
 const IDLE_TICK_MS: u64 = 60_000;
@@ -104,6 +106,8 @@ async fn lead(
     let mut events = log.glance(|state, _| Events::after(state)).ok()?;
     let mut wish = (Vec::new(), Instant::now());
     let (mut next_plan, mut urgent) = (Instant::now(), Vec::new());
+    // What the last proposal has taken.
+    let mut took = Duration::ZERO;
     loop {
         let waiting = gather(&mut arrivals, urgent.is_empty().then_some(next_plan)).await;
         let mut successor = None;
@@ -150,7 +154,12 @@ async fn lead(
                 // One that loses its vote hands over anyway.
                 let me = status.borrow().leader.clone()?;
                 if wanted.is_empty() || wanted.contains(&me) {
-                    successor = term.stalls.lock().successor(&me, &voters, &progress);
+                    // A slow disk does no harm while enough other voters answer.
+                    let crawls = |name: &str| {
+                        let is_stalled = |it| term.planner.lock().progress.is_stalled(it);
+                        took >= SLOW_PROPOSAL && state.node_named(name).is_some_and(is_stalled)
+                    };
+                    successor = (term.stalls.lock()).successor(&me, &voters, &progress, crawls);
                 }
             }
             events.expect(state, &batch.commands);
@@ -165,7 +174,8 @@ async fn lead(
             log.consensus()?.hand_over(successor).await.ok()?;
             return None;
         }
-        let outcomes = match batch.commands.is_empty() && !is_tick_due {
+        let (began, is_idle) = (Instant::now(), batch.commands.is_empty() && !is_tick_due);
+        let outcomes = match is_idle {
             true => Vec::new(),
             false if batch.has_promise => {
                 let proposal = propose(term.now_ms(), batch.commands);
@@ -173,6 +183,9 @@ async fn lead(
             }
             false => propose(term.now_ms(), batch.commands).await?,
         };
+        if !is_idle {
+            took = began.elapsed();
+        }
         let follow_up = |state: &State, _| {
             *term.pace.lock() = Pace::of(state);
             let rest = term.pace().rest(term.wake(state));

@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use regraft_consensus::Transport;
 use regraft_control::{
-    Brief, CircuitId, Command, Fate, Job, JobKey, JobNews, JobSummary, NewGroup, Opening, Outcome,
-    Refusal, Seating, Version,
+    Brief, CircuitId, Command, Fate, Fence, Job, JobKey, JobNews, JobSummary, NewGroup, Opening,
+    Outcome, Refusal, Seating, Version,
 };
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
@@ -26,6 +27,8 @@ use crate::search::{Poll, Search};
 const MAX_LEARNT: usize = 20;
 /// A larger request is sent only where it can be served. Copies for the other voters would crowd it off a slow link.
 const MAX_HEDGED_BYTES: usize = 16 << 10;
+/// Among so many nodes, any may lead.
+const MAX_GREETED: usize = 12;
 
 /// What one call of a request carries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -250,22 +253,32 @@ impl Link {
         }
     }
 
-    async fn outcomes(&self, count: usize, request: Request) -> Result<Vec<Outcome>, Error> {
-        match self.ask(&request).await? {
+    /// Connects to the nodes that it was given, if those are few, so that the way to the leader takes no further
+    /// handshake.
+    pub async fn greet_all(&self) {
+        let few = (self.first.iter()).filter(|_| self.first.len() <= MAX_GREETED);
+        join_all(few.map(|it| self.ask_once(it, &Request::Time))).await;
+    }
+
+    /// Has `commands` applied, and returns what came of each.
+    pub async fn propose(&self, commands: Vec<Command>) -> Result<Vec<Outcome>, Error> {
+        let count = commands.len();
+        match self.ask(&Request::Propose(commands)).await? {
             Answer::Outcomes(outcomes) if outcomes.len() == count => Ok(outcomes),
             _ => Err(unexpected()),
         }
     }
 
-    /// Has `commands` applied, and returns what came of each.
-    pub async fn propose(&self, commands: Vec<Command>) -> Result<Vec<Outcome>, Error> {
-        self.outcomes(commands.len(), Request::Propose(commands))
-            .await
-    }
-
-    /// Has `groups` placed, and returns what came of each.
-    pub async fn place(&self, groups: Vec<NewGroup>) -> Result<Vec<Outcome>, Error> {
-        self.outcomes(groups.len(), Request::Place(groups)).await
+    /// Has `groups` placed, and returns the seats of each, unless it has been given up since.
+    pub async fn place(
+        &self,
+        groups: Vec<NewGroup>,
+    ) -> Result<Vec<Result<Option<Seating>, Refusal>>, Error> {
+        let count = groups.len();
+        match self.ask(&Request::Place(groups)).await? {
+            Answer::Placed(all) if all.len() == count => Ok(all),
+            _ => Err(unexpected()),
+        }
     }
 
     /// How the cluster stands.
@@ -316,7 +329,15 @@ impl Link {
         }
     }
 
-    /// What the owner of a circuit starts from.
+    /// What the owner that has this `fence` starts from, and the seats of its input's group.
+    pub async fn start(&self, fence: Fence) -> Result<(Brief, Option<Seating>), Error> {
+        match self.ask(&Request::Start(fence)).await? {
+            Answer::Start(start) => Ok(*start),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// How a circuit stands, by all that is decided so far.
     pub async fn circuit(&self, id: CircuitId) -> Result<Brief, Error> {
         match self.ask(&Request::Circuit(id)).await? {
             Answer::Brief(brief) => Ok(*brief),

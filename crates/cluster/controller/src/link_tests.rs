@@ -106,6 +106,8 @@ impl Term {
                 let (last, first) = tests.peers.split_at(random_range(0..=tests.peers.len()));
                 let others = first.iter().chain(last).filter(|it| it.0 != node);
                 contacts.extend(others.take(PEERS).map(|it| it.1.clone()));
+                // With no peer to test against, it will give no verdict.
+                return contacts.is_empty() && tests.awaited.remove(&node);
             }
             false
         });

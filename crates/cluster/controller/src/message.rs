@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_consensus::{Follower, Peer, Stamp};
 use regraft_control::{
-    Assignment, Brief, CircuitId, Command, Fate, Health, Heartbeat, Hindrances, Job, JobKey,
+    Assignment, Brief, CircuitId, Command, Fate, Fence, Health, Heartbeat, Hindrances, Job, JobKey,
     JobNews, JobSummary, NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal, Seating,
     Version,
 };
@@ -72,8 +72,10 @@ pub enum Request {
     Jobs,
     /// What has changed in this job since? The answer waits a while for news.
     Watch(JobKey, Option<Version>),
-    /// What does this circuit's owner start from?
+    /// How does this circuit stand?
     Circuit(CircuitId),
+    /// What does the owner of this epoch start from?
+    Start(Fence),
     /// Where are this job's groups?
     Groups(JobKey),
     /// Where are these groups?
@@ -160,8 +162,10 @@ pub struct Overview {
 pub enum Answer {
     /// To [`Request::Beat`].
     Orders(Box<Orders>),
-    /// To [`Request::Propose`] and [`Request::Place`]: one for each item.
+    /// To [`Request::Propose`]: one for each command.
     Outcomes(Vec<Outcome>),
+    /// To [`Request::Place`]: the seats of each group, unless it has been given up since.
+    Placed(Vec<Result<Option<Seating>, Refusal>>),
     /// To [`Request::Recognise`] and [`Request::Admit`].
     Recognised,
     /// To [`Request::Find`]: the name and address of each that there is.
@@ -176,6 +180,8 @@ pub enum Answer {
     News(Box<JobNews>),
     /// To [`Request::Circuit`].
     Brief(Box<Brief>),
+    /// To [`Request::Start`], with the seats of its input's group.
+    Start(Box<(Brief, Option<Seating>)>),
     /// To [`Request::Groups`].
     Groups(Vec<Seating>),
     /// To [`Request::Locate`] and [`Request::Seats`]: one for each group.

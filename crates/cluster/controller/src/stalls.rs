@@ -55,14 +55,18 @@ impl Stalls {
     }
 
     /// Whom a leader whose own log has stalled should hand over to. Its unwritten entries would pile up, and it
-    /// could not sync the start of a voter that restarts.
+    /// could not sync the start of a voter that restarts. The same goes for one whose node `crawls`.
     pub fn successor(
         &self,
         leader: &Peer,
         voters: &[Peer],
         members: &[Follower],
+        crawls: impl Fn(&str) -> bool,
     ) -> Option<NodeId> {
-        let is_sound = |peer: &Peer| !self.has_stalled(split_contact(&peer.address).0);
+        let is_sound = |peer: &Peer| {
+            let name = split_contact(&peer.address).0;
+            !self.has_stalled(name) && !crawls(name)
+        };
         let fit = (members.iter()).filter(|it| voters.contains(&it.peer) && is_sound(&it.peer));
         let best = fit.min_by_key(|it| (it.lag, it.silent_for.unwrap_or(Duration::MAX)))?;
         (!is_sound(leader) && best.lag == 0).then_some(best.peer.id)

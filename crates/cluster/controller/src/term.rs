@@ -97,17 +97,19 @@ impl Term {
 
     /// Does `work` for `node`, which has hung up if that is dropped midway.
     pub async fn attending<T>(&self, node: NodeId, work: impl Future<Output = T>) -> T {
-        struct Line<'a>(&'a Term, Option<NodeId>);
+        struct Line<'a>(&'a Term, Option<(NodeId, u64)>);
 
         impl Drop for Line<'_> {
             fn drop(&mut self) {
-                if let Some(node) = self.1 {
+                if let Some((node, came_ms)) = self.1 {
                     self.0.activity.lock().remove(&node);
+                    let now_ms = self.0.now_ms();
+                    (self.0.planner.lock()).hear_hang_up(node, came_ms, now_ms);
                 }
             }
         }
 
-        let mut line = Line(self, Some(node));
+        let mut line = Line(self, Some((node, self.now_ms())));
         let outcome = work.await;
         line.1.take();
         outcome

@@ -7,8 +7,10 @@ use std::sync::LazyLock;
 use regraft_runtime::sync::{Condvar, Mutex};
 use rustix::process::{Resource, getrlimit};
 
-/// Over twice what a run has been seen to hold open: the logs that its nodes are using, and their locks.
-const FILES_A_RUN: u64 = 250;
+/// Twice the most that a run has been seen to hold open: the logs that its nodes are using, and their locks.
+const FIRST_RUN_FILES: u64 = 700;
+/// Few runs need that many, and only for a moment. This is near twice the mean of their peaks.
+const FURTHER_RUN_FILES: u64 = 280;
 
 static RUNS: Mutex<u64> = Mutex::new(0);
 static ENDED: LazyLock<Condvar> = LazyLock::new(Condvar::default);
@@ -21,7 +23,7 @@ impl Admission {
     pub fn wait() -> Self {
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut runs = RUNS.lock();
-        while *runs >= (limit / FILES_A_RUN).max(1) {
+        while *runs > limit.saturating_sub(FIRST_RUN_FILES) / FURTHER_RUN_FILES {
             ENDED.wait(&mut runs);
         }
         *runs += 1;

@@ -43,7 +43,7 @@ const NOTICE_SHARE: f64 = 0.1;
 const NOTICE_S: (f64, f64) = (1.0, 10.0);
 const NOTICE_CHECKS: f64 = 4.0;
 /// So many round trips come on top: for the news to reach it and its workers, and for its last saves.
-const NOTICE_TRIPS: f64 = 16.0;
+const NOTICE_TRIPS: f64 = 28.0;
 /// However slow this client, each circuit has this share of the time.
 const LEAST_SHARE: f64 = 1.0 / 3.0;
 /// A deadline moves again only by more than this share of the time until it.

@@ -315,13 +315,15 @@ impl Collector {
             wanted.input.is_none_or(|it| it == result.input),
             "the cluster's result is of another input, and is not written"
         );
-        let both =
-            async { tokio::try_join!(group.input(result.input), group.read(&result.report)) };
-        let (input, part) = self.step(both).await?;
-        let part = Part::from_json(&part).context("its stored report cannot be read")?;
-        let mut recipe = self.recipe(group, &input).await?;
-        recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
-
+        let terms = async {
+            let both =
+                async { tokio::try_join!(group.input(result.input), group.read(&result.report)) };
+            let (input, part) = self.step(both).await?;
+            let part = Part::from_json(&part).context("its stored report cannot be read")?;
+            let mut recipe = self.recipe(group, &input).await?;
+            recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
+            anyhow::Ok((input, part, recipe))
+        };
         let earnings = async {
             let own = (self.earnings.as_ref()).and(result.attachments.get(attachment::EARNINGS))?;
             self.patiently(group.attached(own)).await.ok()
@@ -344,7 +346,8 @@ impl Collector {
             Some(u64::from_le_bytes(bytes.try_into().ok()?))
         };
         let pair = self.download_pair(group, &result, &paths);
-        let (staged, earnings, gain, size) = tokio::join!(pair, earnings, gain, size);
+        let (terms, staged, earnings, gain, size) = tokio::join!(terms, pair, earnings, gain, size);
+        let (input, part, recipe) = terms?;
         let mut layout = None;
         if let Some(file) = result.attachments.get(attachment::LAYOUT) {
             layout = Some(ChosenLayout::from_bytes(

@@ -5,7 +5,7 @@ use regraft_node::Client;
 use regraft_report::Part;
 use tokio::time::{sleep, timeout};
 
-use super::status::JobStatus;
+use super::status::{CircuitState, CircuitStatus, JobStatus};
 use super::survey::{Entry, Survey, files_of};
 
 const AT_ONCE: usize = 64;
@@ -20,6 +20,11 @@ async fn fault_of(survey: &Survey, entry: &Entry) -> Option<(usize, String)> {
 
 /// Gives each circuit of `job` its fault, if its result can be read within the patience of `client`.
 pub async fn add_faults(client: &Client, job: &mut JobStatus) {
+    let has_result =
+        |it: &CircuitStatus| matches!(it.state, CircuitState::Final | CircuitState::Stale);
+    if !job.details.iter().flatten().any(has_result) {
+        return;
+    }
     let Ok(Ok(survey)) = timeout(client.patience(), Survey::take(client, &job.id)).await else {
         return;
     };

@@ -27,7 +27,7 @@ const MOST_VOTERS: usize = 9;
 /// After this long it is no mere election. The nodes are then asked for their groups as often.
 const ABSENCE: Duration = Duration::from_secs(10);
 /// However near the end, downloads may stand still for this long, and for so many round trips.
-const LEAST_PATIENCE: (Duration, u32) = (Duration::from_millis(120), 2);
+const LEAST_PATIENCE: (Duration, u32) = (Duration::from_millis(120), 4);
 /// A cluster that is still finishing many circuits is merely busy, and its late results are worth more than
 /// bare inputs on time. It may pause for this long for each that is missing.
 const PAUSE_PER_RESULT: Duration = Duration::from_millis(20);
@@ -51,6 +51,8 @@ pub(super) struct Progress {
     pub circuit: Circuit,
     /// Likewise, on why it does not go on.
     pub holdup: Option<Holdup>,
+    /// Whether it has ever said that no node has room for its owner.
+    pub has_lacked_room: bool,
     pub urgency: Urgency,
     /// When control first told of its input.
     pub uploaded_at: Option<Instant>,
@@ -82,6 +84,12 @@ struct Heard {
     round_trip: Option<Duration>,
     /// When a circuit was last sent, opened or found better, in the command's time.
     advanced: Duration,
+}
+
+impl Heard {
+    fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = Some(self.round_trip.map_or(took, |it| it.min(took)));
+    }
 }
 
 /// See the module.
@@ -246,7 +254,14 @@ impl<'a> Following<'a> {
                 self.plan().for_each(|it| _ = commands.send(it));
             }
         };
-        tokio::join!(self.listen(), self.locate(), propose, stop, plan);
+        // A watch takes the leader a round among the voters too, and this question does not.
+        let measure = async {
+            let asked = Instant::now();
+            if self.upload.client.control().find(Vec::new()).await.is_ok() {
+                self.heard.lock().note_round_trip(asked.elapsed());
+            }
+        };
+        tokio::join!(measure, self.listen(), self.locate(), propose, stop, plan);
     }
 
     async fn listen(&self) {
@@ -270,12 +285,13 @@ impl<'a> Following<'a> {
     fn take(&self, news: JobNews, took: Duration) {
         let (mut heard, mut schedule) = (self.heard.lock(), self.schedule.lock());
         heard.at = Instant::now();
-        heard.round_trip = Some(heard.round_trip.map_or(took, |it| it.min(took)));
+        heard.note_round_trip(took);
         self.standing.show(&news.summary);
         let now_s = self.standing.elapsed().as_secs_f64();
         for (place, progress) in (0..).zip(&self.circuits) {
             progress.send_if_modified(|it| {
                 it.holdup = news.summary.holdups.get(&place).cloned();
+                it.has_lacked_room |= matches!(it.holdup, Some(Holdup::NoRoom(_)));
                 false
             });
         }

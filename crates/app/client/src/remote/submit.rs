@@ -29,6 +29,7 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::BlobId;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::time::sleep;
 
 use self::attempt::{Attempt, may_be_slowness};
 use self::stalls::{MOST_STALLED, Timed, Waiting};
@@ -55,6 +56,10 @@ const AHEAD: (usize, usize) = (32, 32);
 const WIDTH: (usize, usize) = (250, 4);
 /// How often `submit` may fail to send one input, other than for a slow link.
 const ATTEMPTS: u32 = 2;
+/// A cluster that takes longer to accept a job may be far away, so that its handshakes count.
+const NEAR: Duration = Duration::from_millis(50);
+/// A job of so few bytes loses little by sending them to a group that turns out to be dead.
+const SMALL_JOB_BYTES: u64 = 1 << 20;
 
 /// What a job is to the cluster and to those who share it.
 #[derive(Clone, Debug, Default)]
@@ -182,6 +187,8 @@ pub(super) struct Upload {
     /// The inputs that an earlier submission under the same ID has sent, by their places.
     sent_before: Vec<Option<Input>>,
     runs: Vec<Range<usize>>,
+    /// Whether each input takes its group's [note](Upload::serves) along. That spares a save before the first.
+    is_small: bool,
     /// By its run and attempt, each group.
     groups: Memo<(usize, u32), Result<Founded, regraft_node::Error>>,
     /// The attachments that all groups share.
@@ -231,7 +238,11 @@ impl Upload {
             gates: inputs.iter().map(|it| it.gates).sum(),
         };
         let names = inputs.iter().map(|it| it.name.clone()).collect();
-        let applied = propose(client, Command::Submit(submission, names)).await;
+        let applied = tokio::select! {
+            biased;
+            applied = propose(client, Command::Submit(submission, names)) => applied,
+            never = async { sleep(NEAR).await; client.warm_up().await } => match never {},
+        };
         let Applied::Job(key) = applied.map_err(|it| explained(it, &id))? else {
             bail!(regraft_node::Error::wrong_answer());
         };
@@ -240,6 +251,10 @@ impl Upload {
             let (_, job) = find(client, &id).await?;
             sent_before = job.circuits.iter().map(|it| it.input).collect();
         }
+        let runs = groups::runs(inputs.iter().map(InputFile::bytes));
+        let is_small = runs.len() == 1
+            && inputs.iter().map(InputFile::bytes).sum::<u64>() <= SMALL_JOB_BYTES
+            && inputs.iter().all(|it| it.gates > 0);
         Ok(Self {
             tried: inputs.iter().map(|_| Mutex::default()).collect(),
             sent_before,
@@ -249,7 +264,8 @@ impl Upload {
             saved: inputs.iter().map(|_| OnceLock::new()).collect(),
             earlier: Earlier::new(client, key),
             rewrites: None,
-            runs: groups::runs(inputs.iter().map(InputFile::bytes)),
+            runs,
+            is_small,
             groups: Memo::default(),
             common: OnceCell::new(),
             ahead: Transfers::times(AHEAD.1.min(2 + client.cluster_size() / AHEAD.0)),
@@ -412,6 +428,9 @@ impl Upload {
             recipe: recipe.to_bytes(),
             attachments,
         };
+        if self.is_small {
+            writer.note(self.serves(run));
+        }
         let files = writer.input(place as u32, &manifest);
         writer.save().await.map_err(explain)?;
         let group = group.with_patience(self.client.patience());
@@ -442,18 +461,22 @@ impl Upload {
         if let Some(from) = self.origin() {
             attachments.insert(attachment::FROM.into(), writer.add(&from).await?.into());
         }
-        writer.note(Note::Serves(Serves {
+        if !(self.is_small && libraries.is_empty() && self.origin().is_none()) {
+            writer.note(self.serves(run));
+            writer.save().await?;
+        }
+        Ok((group, attachments, libraries))
+    }
+
+    /// What the group of a `run` is for.
+    fn serves(&self, run: usize) -> Note {
+        let name = |it: usize| (it as u32, self.inputs[it].name.clone());
+        Note::Serves(Serves {
             job: self.id.clone(),
             key: self.key,
             circuits: self.inputs.len() as u32,
-            names: places
-                .map(|it| (it as u32, self.inputs[it].name.clone()))
-                .collect(),
-        }));
-        writer
-            .save()
-            .await
-            .map(|()| (group, attachments, libraries))
+            names: self.runs[run].clone().map(name).collect(),
+        })
     }
 
     /// No check needs these, so one copy serves the whole job.

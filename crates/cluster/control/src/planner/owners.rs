@@ -133,9 +133,8 @@ pub(super) fn plan(
         .map(|it| it.profile.memory_bytes)
         .max();
     let is_at_work = |&node: &NodeId| {
-        state
-            .node(node)
-            .is_ok_and(|it| it.is_up() && !it.is_draining)
+        (state.node(node)).is_ok_and(|it| it.is_up() && !it.is_draining)
+            && !planner.has_ended(node, now_ms)
     };
     let (mut decisions, mut vacancies) = (Decisions::default(), Vec::new());
     for &id in circuits {
@@ -195,7 +194,7 @@ impl Decisions {
             (priority, job.deadline_ms(), Reverse(it.bytes))
         });
         let mut nodes = candidates(state);
-        nodes.retain(|it| !planner.spared.contains(&it.id));
+        nodes.retain(|it| !planner.spared.contains(&it.id) && !planner.has_ended(it.id, now_ms));
         let (steady, has_nodes) = (SteadyRoom::of(state, &nodes), !nodes.is_empty());
         for vacancy in vacancies {
             let (fence, id, bytes) = (vacancy.fence, vacancy.fence.circuit, vacancy.bytes);

@@ -76,6 +76,22 @@ fn a_stalled_owner_gives_way_only_to_a_node_that_has_not_stalled() {
 }
 
 #[test]
+fn an_owner_that_hangs_up_is_replaced_within_a_second_unless_it_calls_again() {
+    // Whether it has called since the heartbeat that ends, and whether it calls after that.
+    for (has_called, calls) in [(false, false), (false, true), (true, false)] {
+        let mut fleet = Fleet::new(6, 0);
+        let id = owned(&mut fleet, MIB);
+        let (first, now_ms) = (owner(&fleet, id), fleet.now_ms);
+        let came_ms = if has_called { now_ms - 900 } else { now_ms };
+        fleet.planner.hear_hang_up(first, came_ms, now_ms);
+        fleet.silent.extend((!calls).then_some(first));
+        let is_replaced = !has_called && !calls;
+        assert_eq!(pass(&mut fleet, 1_000, nothing), usize::from(is_replaced));
+        assert_eq!(owner(&fleet, id) != first, is_replaced);
+    }
+}
+
+#[test]
 fn a_circuit_that_stalls_each_of_its_owners_stays_ever_longer() {
     let mut fleet = Fleet::new(6, 0);
     let id = owned(&mut fleet, MIB);

@@ -1,6 +1,7 @@
 //! What a client knows of the cluster's members, and asks of them.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use crate::{Address, Error, NodeName};
 const LIST_PATIENCE: Duration = Duration::from_secs(1);
 /// How many nodes of the cluster file are asked then, besides the voters.
 const STAND_INS: usize = 32;
+/// Among so many storing nodes, a job is likely to need each.
+const MAX_WARMED: usize = 12;
 
 impl Client {
     /// The way to control's leader.
@@ -60,6 +63,18 @@ impl Client {
                 let _down_there_too = timeout(LIST_PATIENCE, network.link(node).returns()).await;
             }
         }
+    }
+
+    /// Connects to control's likely voters and to the storing nodes, if those are few. On a far network the
+    /// handshakes would otherwise follow one another. It never returns.
+    pub async fn warm_up(&self) -> Infallible {
+        if let Some(cluster) = self.cluster() {
+            let storing = Vec::from_iter(cluster.members().iter().filter(|it| it.store));
+            let few = storing.iter().filter(|_| storing.len() <= MAX_WARMED);
+            let pings = join_all(few.map(|it| self.ping(&it.name)));
+            tokio::join!(self.control().greet_all(), pings);
+        }
+        std::future::pending().await
     }
 
     /// How the cluster stands. It learns where all members are. The caller sets the timeout.

@@ -93,10 +93,13 @@ impl Client {
             Error::TimedOut => ControlError::NoLeader.into(),
             other => other,
         });
-        placed?.map_err(ControlError::from)?;
+        let seating = placed?.map_err(ControlError::from)?;
         let (id, alone) = (group.id, self.host.as_ref().filter(|_| !self.has_cluster()));
         let Some(host) = alone else {
-            return self.locate(id).await;
+            return match seating {
+                Some(seating) => Ok(self.learn(&seating)),
+                None => self.locate(id).await,
+            };
         };
         host.hold_alone(group);
         Ok(GroupSpec {

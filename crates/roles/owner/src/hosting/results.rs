@@ -43,6 +43,8 @@ const LEAST_WRITING_MS: u64 = 10;
 const LAST_LOOK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
 /// How often that is begun anew, because the owner was cut off or stood still meanwhile.
 const LAST_LOOKS: usize = 4;
+/// The round trips that control may take to answer with no fault.
+const CONTROL_TRIPS: u32 = 3;
 
 /// See the module.
 pub(super) struct Work {
@@ -246,7 +248,8 @@ impl Work {
                 self.await_a_majority(tenure).await;
             }
             // A wait that outlasts a failed look shows that a fault has just ended.
-            let margin = LAST_LOOK.0 / if is_complete || look > 0 { 1 } else { 25 };
+            let margin = LAST_LOOK.0 / if is_complete || look > 0 { 1 } else { 25 }
+                + CONTROL_TRIPS * tenure.distance();
             if can_save.is_err() || began.elapsed() < time + margin {
                 return;
             }

@@ -20,6 +20,8 @@ use crate::pace::slack_ms;
 const SETTLING_MS: (u64, u64, u64) = (300, 70, 4_000);
 /// So many saves follow each other after the cutoff, and again before it.
 const SAVES: u64 = 5;
+/// So many round trips pass from an owner's first step until a worker has its first tile.
+const OPENING_TRIPS: u64 = 12;
 /// However far the nodes are apart, one save counts for only one part in so many of the job's time.
 const SAVE_PART: u64 = 30;
 /// Likewise for a last review. One that takes longer costs only what it would have gained.
@@ -41,6 +43,8 @@ pub(super) struct Load {
     pub due_ms: u64,
     /// When it began, or last heard of a new deadline.
     pub since_ms: u64,
+    /// When it began its first round, if it is the one that does.
+    pub opened_ms: u64,
     /// Its cutoff is no earlier, even if the result is then late.
     pub least_cutoff_ms: u64,
     /// The whole time of its job.
@@ -53,6 +57,8 @@ pub(super) struct Load {
     pub writing_ms: u64,
     /// What a small save has taken.
     pub save_ms: u64,
+    /// What a ping has taken, if saves are slow enough for that to be measured.
+    pub round_trip_ms: u64,
     /// What a first packet may take after a long silence, in a cluster of this size. A result needs two
     /// in a row: to the group of files, and within that.
     pub cold_ms: u64,
@@ -96,7 +102,10 @@ pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
         let cutoff_ms = load.least_cutoff_ms.max(*core);
         let review_ms =
             (review_lap(load.region_gates).as_millis() as u64).min(load.job_ms / REVIEW_PART);
-        let ending_ms = (settling_ms + review_ms).min(cutoff_ms.saturating_sub(load.since_ms) / 2);
+        let searched_from_ms =
+            (load.opened_ms + OPENING_TRIPS * load.round_trip_ms).max(load.since_ms);
+        let ending_ms =
+            (settling_ms + review_ms).min(cutoff_ms.saturating_sub(searched_from_ms) / 2);
         let search_end_ms = (cutoff_ms - ending_ms).min(load.due_ms);
         // The further time of a stopped circuit is for its steward, and not for its workers.
         let closing_ms = match search_end_ms <= load.since_ms {
@@ -129,6 +138,19 @@ mod tests {
     fn a_usual_circuit_of_a_two_minute_night_is_searched_until_115_s() {
         let [search_end_ms, _, cutoff_ms] = times(&[load(400, 120_000)], 1)[0];
         assert!(search_end_ms >= 115_000 && cutoff_ms + 400 < 119_000);
+    }
+
+    #[test]
+    fn far_workers_get_their_tiles_before_the_search_ends() {
+        let load = Load {
+            since_ms: 2_000,
+            opened_ms: 2_000,
+            save_ms: 400,
+            round_trip_ms: 200,
+            ..load(10, 7_400)
+        };
+        let [search_end_ms, _, cutoff_ms] = times(&[load], 1)[0];
+        assert!(4_800 < search_end_ms && search_end_ms + 600 < cutoff_ms);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_control::{Brief, Command, Ending, Fence, Ownership, Refusal};
+use regraft_control::{Brief, Command, Ending, Fence, Ownership, Refusal, Seating};
 use regraft_job::stored::{FileGroup, Note, Notes, OwnerAddress, SavedResult};
 use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
@@ -111,9 +111,15 @@ impl Tenure {
         Duration::from_millis(self.due_ms().saturating_sub(self.now_ms()))
     }
 
-    /// A small save takes two.
+    /// A small save takes two, or one if this node holds the files.
     pub fn round_trip(&self) -> Duration {
-        Duration::from_millis(self.load.lock().save_ms) / 2
+        let load = self.load.lock();
+        Duration::from_millis(load.round_trip_ms.max(load.save_ms / 2))
+    }
+
+    /// What a ping takes, or zero if saves are quick.
+    pub fn distance(&self) -> Duration {
+        Duration::from_millis(self.load.lock().round_trip_ms)
     }
 
     pub fn warn(&self, warning: String) {
@@ -162,6 +168,7 @@ impl Tenure {
         let (now_ms, half_ms) = (self.now_ms(), self.time_left().as_millis() as u64 / 2);
         let mut load = self.load.lock();
         load.since_ms = now_ms;
+        load.opened_ms = if is_resumed { 0 } else { now_ms };
         load.least_cutoff_ms = now_ms
             + if is_resumed && half_ms == 0 {
                 self.grace_ms()
@@ -280,11 +287,11 @@ impl Tenure {
 
     async fn see_through(self: Arc<Self>) -> anyhow::Result<Ending> {
         let (client, Fence { circuit, epoch }) = (&self.node.client, self.fence);
-        let brief = self.brief().await?;
+        let (brief, seating) = self.brief().await?;
         self.load.lock().job_ms = brief.submission.time_ms;
         self.load.lock().job_end_ms = (brief.submitted_ms).saturating_add(brief.submission.time_ms);
         let stored = brief.circuit.input.context("it has no input")?.files;
-        let files = FileGroup::new(client, self.insist(|| client.locate(stored.group)).await?);
+        let files = FileGroup::new(client, client.learn(&seating.ok_or(Error::Deleted)?));
         self.files.get_or_init(|| files.clone());
         let _greeting = JoinSet::from_iter([self.clone().save_address(files.clone())]);
         let is_successor = epoch > FIRST_EPOCH;
@@ -341,13 +348,13 @@ impl Tenure {
         Box::pin(work.see_through(&self)).await
     }
 
-    async fn brief(&self) -> anyhow::Result<Brief> {
+    async fn brief(&self) -> anyhow::Result<(Brief, Option<Seating>)> {
         loop {
-            match self.node.client.control().circuit(self.fence.circuit).await {
+            match self.node.client.control().start(self.fence).await {
                 // An earlier one may lack what the last owner has committed.
-                Ok(brief) if brief.circuit.epoch >= self.fence.epoch => {
+                Ok((brief, seating)) if brief.circuit.epoch >= self.fence.epoch => {
                     ensure!(brief.circuit.epoch == self.fence.epoch, Refusal::Finished);
-                    return Ok(brief);
+                    return Ok((brief, seating));
                 }
                 _ => sleep(RETRY).await,
             }
@@ -364,7 +371,7 @@ impl Tenure {
         };
         let (note, began) = (Note::Owner(circuit.place, address), Instant::now());
         self.insist(|| files.save_note(&note)).await?;
-        let mut least = began.elapsed();
+        let (mut least, mut least_trip) = (began.elapsed(), began.elapsed());
         // That may have had to connect, or met the rush of a job's start. Saving it again would take no trip at all.
         for turn in 0.. {
             self.load.lock().save_ms = least.as_millis() as u64;
@@ -372,8 +379,10 @@ impl Tenure {
                 break;
             }
             sleep(self.time_left() / 4 * turn.min(1)).await;
-            let round_trip = round_trip_to(&self.node.client, &files).await;
-            least = round_trip.map_or(least, |it| least.min(2 * it));
+            if let Some(round_trip) = round_trip_to(&self.node.client, &files).await {
+                (least, least_trip) = (least.min(2 * round_trip), least_trip.min(round_trip));
+                self.load.lock().round_trip_ms = least_trip.as_millis() as u64;
+            }
         }
         Ok(())
     }

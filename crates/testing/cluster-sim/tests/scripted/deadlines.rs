@@ -115,6 +115,21 @@ fn a_short_job_on_far_machines_is_final_and_on_time() {
 }
 
 #[test]
+fn far_machines_are_not_blamed_for_a_job_that_is_too_short_for_them() {
+    for seed in 1..=3 {
+        run(seed, 6, async |script| {
+            (script.order(0, |world, _| world.set_distance(seconds(0.2)))).await;
+            sleep_until(Instant::now() + seconds(2.0)).await;
+            let (script, began) = (script.reconnected()?, Instant::now());
+            let written = script.optimize(TIME_S, 1).await?.circuits.remove(0);
+            assert!(began.elapsed() <= seconds(TIME_S), "{:?}", began.elapsed());
+            assert_eq!(written.fault, None);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn the_owner_is_lost_in_the_last_seconds() {
     lose_early_and_late(Victim::Owner);
 }

@@ -4,12 +4,12 @@ use std::convert::Infallible;
 
 use anyhow::Result;
 use regraft_client::remote::{self, CircuitState, JobState};
-use regraft_control::{CircuitId, Command, Ending, Fence, Stall};
+use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Stall};
 use regraft_owner::Recipe;
 use regraft_runtime::random::{random, random_range};
 use regraft_runtime::time::Instant;
 use regraft_simulator::{Hardware, elapsed};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use crate::script::{JOB, Script, run, seconds, standing};
 
@@ -36,12 +36,11 @@ async fn stall_of(script: &Script, node: usize) -> Result<Option<Stall>> {
     Ok(status.hindrances.stall)
 }
 
-/// Does `harm` to the owner for good. Another must take over within 15 s, and finish on time.
-async fn outlast(script: &Script, harm: impl AsyncFn(usize) -> Result<()>) -> Result<usize> {
-    let began = Instant::now();
+/// Submits a job, and returns its circuit once that has gained and its owner does not lead control. The leader's own
+/// faults have their tests.
+async fn under_way(script: &Script) -> Result<Circuit> {
     script.submit(TIME_S).await?;
     let mut before = script.gained().await;
-    // The leader's own faults have their tests.
     if script.owner().await? == script.leader().await? {
         let (job, place, epoch) = (script.client.control().job(JOB).await?.0, 0, before.epoch);
         let circuit = CircuitId { job, place };
@@ -53,6 +52,13 @@ async fn outlast(script: &Script, harm: impl AsyncFn(usize) -> Result<()>) -> Re
             .await?;
         before = (script.until(|it| it.epoch > epoch && it.owner.is_some())).await;
     }
+    Ok(before)
+}
+
+/// Does `harm` to the owner for good. Another must take over within 15 s, and finish on time.
+async fn outlast(script: &Script, harm: impl AsyncFn(usize) -> Result<()>) -> Result<usize> {
+    let began = Instant::now();
+    let before = under_way(script).await?;
     let owner = script.owner().await?;
     let watch = async {
         let taken_over = script.until(|it| it.owner != before.owner);
@@ -90,6 +96,48 @@ fn an_owner_whose_disk_stalls_or_crawls_is_replaced() {
             change(&script, owner, |it| *it = Hardware::default()).await;
             sleep(seconds(22.0)).await;
             assert_eq!(stall_of(&script, owner).await?, None);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_job_is_on_time_though_its_owner_is_killed_in_its_last_three_seconds() {
+    for seed in 1..=6 {
+        run(seed, 6, async move |script| {
+            let end = Instant::now() + seconds(TIME_S);
+            under_way(&script).await?;
+            sleep_until(end - seconds(2.5)).await;
+            let (reported, owner) = (script.gained().await, script.owner().await?);
+            assert!(reported.ending.is_none(), "it has ended before the kill");
+            script.kill(owner);
+            let ending = script.until(|it| it.ending.is_some()).await.ending;
+            let late = Instant::now().duration_since(end);
+            assert!(late.is_zero(), "seed {seed}: it is {late:?} late");
+            let is_kept =
+                matches!(ending, Some(Ending::Final(it, _)) if Some(it) <= reported.cost());
+            assert!(is_kept, "seed {seed}: {ending:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_needs_its_own_crawling_disk_for_a_majority_hands_over() {
+    for seed in 1..=3 {
+        run(seed, 9, async |script| {
+            script.submit(2.0 * TIME_S).await?;
+            script.gained().await;
+            let leader = script.leader().await?;
+            let others = Vec::from_iter((0..script.nodes).filter(|&it| it != leader));
+            script.cut(&[leader], &others[..4]);
+            change(&script, leader, |it| it.longest_sync = seconds(4.0)).await;
+            let began = Instant::now();
+            while script.leader().await? == leader {
+                assert!(began.elapsed() < seconds(40.0), "the leader stays");
+                sleep(seconds(0.5)).await;
+            }
+            eprintln!("it has handed over after {:?}", began.elapsed());
             Ok(())
         });
     }
@@ -134,7 +182,12 @@ fn a_job_whose_files_cannot_save_ends_with_that_cause_and_is_finished_when_they_
         );
         away.retain(|&it| it != owner);
         script.set_paused(&away[..4], true);
-        let job = remote::wait(&script.client, JOB, &standing()).await?;
+        let mut job = remote::wait(&script.client, JOB, &standing()).await?;
+        let faults = timeout(seconds(0.5), remote::add_faults(&script.client, &mut job));
+        assert!(
+            faults.await.is_ok(),
+            "it waits for files that hold no result"
+        );
         assert_eq!((job.state, job.circuits.postponed), (JobState::Finished, 1));
         let details = job.details.unwrap().remove(0);
         let cause = details.error.unwrap();

@@ -223,6 +223,11 @@ impl Script {
         outcome.await.ok().unwrap()
     }
 
+    /// Ends the process of `node` for good. Its machine closes its connections.
+    pub fn kill(&self, node: usize) {
+        (self.orders.borrow_mut()).push(Box::new(move |world, all| world.kill(all[node])));
+    }
+
     pub fn set_paused(&self, nodes: &[usize], is_paused: bool) {
         for &node in nodes {
             (self.orders.borrow_mut()).push(Box::new(move |world, all| {

@@ -111,10 +111,10 @@ impl Run<'_> {
                 .as_mut()
                 .filter(|_| !progress.has_gained())
         {
-            let waited_s = waited.as_secs();
-            *fault += &format!(
-                "; it had no owner for {waited_s} s, as when the cluster lacks the memory for one"
-            );
+            *fault += &format!("; it had no owner for {} s", waited.as_secs());
+            if progress.has_lacked_room {
+                *fault += ", since the cluster lacks the memory for one";
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use regraft_control::Holdup;
 use regraft_job::pace::first_turns;
+use regraft_owner::pace::overhead;
 use regraft_report::{Part, StopReason};
 use regraft_runtime::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -272,7 +273,8 @@ impl Run<'_> {
         let is_late =
             self.stop_reason() == StopReason::Deadline && self.standing.elapsed() >= AMPLE_TIME;
         let turns = first_turns(inputs.len(), inputs.iter().map(|it| it.gates).sum());
-        let is_ample = self.standing.elapsed() >= AMPLE_START + turns;
+        let trips = overhead(self.following.round_trip(), false);
+        let is_ample = self.standing.elapsed() >= AMPLE_START + turns + trips;
         if let Some(holdup) = progress.holdup.as_ref().filter(|_| is_late) {
             let lack =
                 matches!(holdup, Holdup::NoRoom(_)).then_some("the cluster lacks the memory: ");
