@@ -125,8 +125,8 @@ impl TileRun {
         };
         let stay = self.stay_end.saturating_duration_since(now);
         let stay_ms = (stay.as_millis() as f64 * self.core_share).ceil();
-        self.search
-            .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
+        let known = cpu::tries_in(Duration::from_millis(stay_ms as u64));
+        (self.search).allow_stay(known.unwrap_or((stay_ms as u64).saturating_mul(TRIES_PER_MS)));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
         let age = Duration::from_millis(self.circuit.job.now_ms());
         let stretch = stretch(left, age).min(time);
