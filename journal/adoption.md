@@ -27,7 +27,7 @@ These were weighed on paper. Only the chosen ones were built.
 A job that is running adopts nothing until it has finished, since its owner may yet place a group under the same ID. If a newer job has taken the ID, the adopted one gets `.2`. Its name, its `--keep` and the marks of its bare groups are lost.
 
 A tester found that a running circuit that was cut came back as its bare input: only control had the rounds that lead to its regions. Owners now copy each round into a note beside the input, off the round's path, and `fetch` follows those.
-Pieces would need the same for their split, and for each piece's ending and rounds. That is not built.
+A circuit in pieces [has such notes too](bugs/forgotten-pieces-lost-their-gain.md).
 
 ## A purge that a node has not seen coming
 

@@ -52,8 +52,12 @@ A restart may now keep its mark, move to another machine with a copy or an empty
 | 5 | Two move with copies, and return | 16,897,277 |
 | 3, of which two are replaced | One moves and returns | 866,359 |
 | 1, growing to 5 | One moves and returns, from one prepared state | 36,404 |
+| 5 | All at once with no marks, and two of the three that hold an entry go back | 5,031 |
+| 5 | All at once with their marks, and one of those three stays down | 7,790 |
+| 7 | Three of the four that hold an entry stay down, and two keep their marks | 139 |
 
-Six and seven voters were not checked with marks. 80,000 random walks on five to seven lost nothing, but caught no planted bug either, so they show nothing and were dropped.
+The last three rows begin from a prepared state, and take each gate as one step. In each, some run also goes on to commit under a new leader.
+Six voters were not checked with marks, and seven only in that row. 80,000 random walks on five to seven lost nothing, but caught no planted bug either, so they show nothing and were dropped.
 
 Without any of the first three rules the check finds a loss: `TrustMarkAfterMove`, `TrustHalfIfIntact` and `TrustMarkUnderNewVoters`. The last two rules only refuse more, and have unit tests.
 
@@ -67,7 +71,8 @@ run 1   a b c confirm a deletion, while d and e are down.   Blackout. a and b go
 run 2   Nothing is confirmed.                               Blackout.                               c stays down.
 ```
 
-The disks of `a`, `b`, `d` and `e` are the same in both runs. Going on is right in run 2. In run 1 it loses a confirmed decision with only two lost disks. The model finds this as `LeaveOutOneMore`.
+The disks of `a`, `b`, `d` and `e` are the same in both runs. Going on is right in run 2. In run 1 it loses a confirmed decision with only two lost disks.
+The model has both runs, in `four_of_five_cannot_tell_whether_a_blackout_has_lost_an_entry`. The four report the same in each, and in no state of run 1 do they go on. With `LeaveOutOneMore` they do, and lose the entry.
 
 | Case | Why it follows | What 0.3.0 did |
 |---|---|---|

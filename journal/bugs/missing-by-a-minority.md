@@ -34,3 +34,7 @@ Asking a majority for that very word was not chosen: each replica waits 2 s for 
 **Cost.** With five replicas `missing` takes 6 s, as it always did with the default timeout. A shorter `--timeout` now gives `unknown`.
 
 **Test.** `a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off`.
+
+**That test was wrong on real processes.** Its two replicas that were to stay behind had to reach control's leader, which held the input. Under load they caught up from it, and rightly saved.
+Cutting that link after the input is saved would only narrow the race. So it runs in the simulator, where a cut is exact. It first demands that both replicas say `missing`, and then begins at each of the five seats, with 3 and 10 s.
+It no longer goes through `store save`, whose words for these errors the three tests above cover.

@@ -32,6 +32,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
 use self::meter::{Meter, Metered};
+pub(super) use self::pieces::Pieces;
 pub(super) use self::stand_in::{Search, StandIn};
 use super::check::check;
 use super::groups::{Memo, Transfers};

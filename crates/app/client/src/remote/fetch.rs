@@ -17,7 +17,7 @@ use regraft_runtime::collections::HashMap;
 use regraft_upgrade::{Source, needs_its_files};
 use tokio::sync::OnceCell;
 
-use super::collector::{Collector, Search, Wanted};
+use super::collector::{Collector, Pieces, Search, Wanted};
 use super::control::{answer, is_gone};
 use super::inquest::Inquest;
 use super::survey::{Entry, Survey};
@@ -182,6 +182,7 @@ pub(super) async fn fetch_failed(
             key: circuit.job,
             entries: Vec::new(),
             missing: 0,
+            pieces: BTreeMap::new(),
             groups: [(input.group, Ok(group))].into(),
         },
         census: OnceCell::new(),
@@ -398,10 +399,18 @@ impl Fetch<'_> {
     ) -> anyhow::Result<Part> {
         let (group, decided) = (self.group(input)?, entry.decided.as_ref());
         let manifest = group.input(input.manifest).await?;
-        if let Some(split) = decided.and_then(|it| it.split.as_ref()) {
-            let (job, place) = (self.survey.key, entry.place);
-            let (id, wanted) = (CircuitId { job, place }, self.wanted(entry, input)?);
-            return (self.collector.join_pieces((id, split), &wanted, manifest)).await;
+        // Control may have forgotten the pieces, but it must be there to find their groups.
+        let noted = entry.notes.split.as_ref().filter(|_| self.survey.is_over);
+        if let Some(split) = decided.map_or(noted, |it| it.split.as_ref()) {
+            let pieces = match decided {
+                Some(_) => Pieces::Decided(self.survey.key),
+                None => Pieces::Noted(&self.survey.pieces),
+            };
+            let wanted = self.wanted(entry, input)?;
+            return (self
+                .collector
+                .join_pieces((pieces, split), &wanted, manifest))
+            .await;
         }
         let recipe = self.collector.recipe(&group, &manifest).await?;
         let noted = entry.notes.first_rounds();

@@ -52,6 +52,8 @@ pub(super) struct Survey {
     pub missing: usize,
     /// Whether control says that the job has finished, though it may have forgotten how.
     pub is_over: bool,
+    /// The notes of the pieces that its circuits are searched in, by their places.
+    pub pieces: BTreeMap<u32, CircuitNotes>,
     /// Each group of files, or why its notes could not be read.
     pub groups: BTreeMap<GroupId, Result<FileGroup, regraft_node::Error>>,
 }
@@ -146,6 +148,7 @@ impl Survey {
             entries,
             missing,
             is_over,
+            pieces: notes.circuits,
             groups,
         })
     }

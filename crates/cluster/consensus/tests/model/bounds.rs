@@ -32,6 +32,8 @@ pub struct Bounds {
     pub fates: &'static [&'static [Fate]],
     /// How many disks may be lost at a time.
     pub lost_disks: usize,
+    /// Who takes no step and is not heard, after the opening.
+    pub down: &'static [u64],
     /// Who may stand for election.
     pub candidates: &'static [u64],
     pub elections: u64,
@@ -98,6 +100,10 @@ impl Bounds {
         (0..=*self.voters.iter().copied().flatten().max().unwrap()).map(NodeId)
     }
 
+    fn is_up(&self, id: NodeId) -> bool {
+        !self.down.contains(&id.0)
+    }
+
     fn first_disk(&self) -> Disk {
         let mut disk = Disk::default();
         disk.vote.is_elected = true;
@@ -111,13 +117,14 @@ impl Bounds {
         if self.grain == Grain::Probe && gate.start.is_some() {
             actions.extend(
                 self.ids()
-                    .filter(|&id| id != me)
+                    .filter(|&id| id != me && self.is_up(id))
                     .map(|id| Action::Probe(me, id)),
             );
             actions.push(Action::Survey(me, 0));
         } else {
             let least = self.voters.iter().map(|it| it.len() / 2).min().unwrap();
-            let may_do = |set: &u16| set >> me.0 & 1 == 0 && set.count_ones() as usize >= least;
+            let unheard = self.down.iter().fold(1 << me.0, |set, id| set | 1 << id);
+            let may_do = |set: &u16| set & unheard == 0 && set.count_ones() as usize >= least;
             let sets = (0..1 << self.ids().count()).filter(may_do);
             actions.extend(sets.map(|set| Action::Survey(me, set)));
         }
@@ -259,7 +266,8 @@ impl Model for Bounds {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        for (me, node) in self.ids().zip(&state.cluster.nodes) {
+        let nodes = self.ids().zip(&state.cluster.nodes);
+        for (me, node) in nodes.filter(|it| self.is_up(it.0)) {
             if let Phase::Gate(gate, _) = &node.phase {
                 self.gate_actions(me, gate, actions);
             } else if node.leads() {
@@ -271,7 +279,8 @@ impl Model for Bounds {
             }
             if let Phase::Counting(..) = node.phase {
                 let may_hold = state.held.is_none() && state.late_answers < self.late_answers;
-                for &id in node.disk.members().addresses.keys().filter(|&&id| id != me) {
+                let peers = node.disk.members().addresses.keys();
+                for &id in peers.filter(|&&id| id != me && self.is_up(id)) {
                     actions.push(Action::Call(me, id));
                     actions.extend(may_hold.then_some(Action::CallAndHoldAnswer(me, id)));
                 }
@@ -294,7 +303,7 @@ impl Model for Bounds {
             !self.restarts.contains(&id.0) && !self.candidates.contains(&id.0) && id.0 != 0
         }) {
             let seats = Vec::from_iter(self.voters.iter().map(|it| it.contains(&id.0)));
-            classes.entry(seats).or_default().push(id);
+            classes.entry((seats, self.is_up(id))).or_default().push(id);
         }
         classes
             .values()
@@ -310,7 +319,8 @@ impl Model for Bounds {
                 |bounds, state| {
                     let Cluster { nodes, commits } = &state.cluster;
                     state.restarts == bounds.restarts.len()
-                        && nodes.iter().all(|node| !node.is_at_gate())
+                        && (bounds.ids().zip(nodes))
+                            .all(|(id, node)| !bounds.is_up(id) || !node.is_at_gate())
                         && commits.iter().any(|entry| entry.epoch.term.number > 0)
                         && nodes
                             .iter()

@@ -23,6 +23,7 @@ const ONE_OF_FIVE: Bounds = Bounds {
     restarts: &[1],
     fates: &[],
     lost_disks: 2,
+    down: &[],
     candidates: &[2],
     elections: 1,
     writes: 1,
@@ -171,6 +172,48 @@ const BACK_TO_NEW_VOTERS: Bounds = Bounds {
     ..GROWTH
 };
 
+/// Nodes 0, 1 and 2 confirm an entry. Then all five restart at once, the first two with one fate and the rest with another.
+macro_rules! all_restart {
+    ($first:expr, $rest:expr) => {
+        Bounds {
+            restarts: &[0, 1, 2, 3, 4],
+            candidates: &[3],
+            opening: &[
+                Write(NodeId(0)),
+                Call(NodeId(0), NodeId(1)),
+                Call(NodeId(0), NodeId(2)),
+                Restart(NodeId(0), $first),
+                Restart(NodeId(1), $first),
+                Restart(NodeId(2), $rest),
+                Restart(NodeId(3), $rest),
+                Restart(NodeId(4), $rest),
+            ],
+            ..ONE_OF_FIVE
+        }
+    };
+}
+/// A blackout leaves that entry on node 2 alone.
+const BLACKOUT: Bounds = all_restart!(Fate::RolledBack, Fate::Whole);
+/// All processes are stopped, and that of node 2 does not come back.
+const STOPPED: Bounds = Bounds {
+    down: &[2],
+    ..all_restart!(Fate::Marked, Fate::Marked)
+};
+/// Four of seven confirm an entry, and a zone with three of them is lost. Two of the four that are left restart.
+const ZONE_LOST: Bounds = Bounds {
+    restarts: &[3, 4],
+    fates: &[KILLED, KILLED],
+    down: &[0, 1, 2],
+    candidates: &[4, 5],
+    opening: &[
+        Write(NodeId(0)),
+        Call(NodeId(0), NodeId(1)),
+        Call(NodeId(0), NodeId(2)),
+        Call(NodeId(0), NodeId(3)),
+    ],
+    ..TWO_OF_SEVEN
+};
+
 macro_rules! holds {
     ($($(#[$attribute:meta])* $name:ident: $bounds:expr;)*) => {$(
         #[test]
@@ -192,6 +235,9 @@ holds! {
     new_voters_do_not_know_an_old_start: GROWN;
     a_voter_moves_and_comes_back: THERE_AND_BACK;
     a_voter_comes_back_to_new_voters: BACK_TO_NEW_VOTERS;
+    a_blackout_loses_two_disks: BLACKOUT;
+    four_of_five_processes_start_again: STOPPED;
+    two_of_seven_restart_after_a_zone_is_lost: ZONE_LOST;
 
     #[ignore = "wide"] one_of_five_probe_by_probe: Bounds { grain: Grain::Probe, ..ONE_OF_FIVE };
     #[ignore = "wide"] one_of_five_twice_with_a_late_answer: Bounds { restarts: &[1, 1], late_answers: 1, ..ONE_OF_FIVE };
@@ -210,6 +256,33 @@ holds! {
     #[ignore = "wide"] a_voter_comes_back_during_a_change: Bounds { restarts: &[1, 1], fates: &[MOVED, BACK], ..CHANGE };
     #[ignore = "wide"] a_change_with_rival_candidates: Bounds { candidates: &[2, 3], elections: 2, ..CHANGE };
     #[ignore = "wide"] one_of_five_while_another_is_replaced: Bounds { voters: &[&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 5]], writes: 0, ..ONE_OF_FIVE };
+}
+
+/// If node 2 stays down after [`BLACKOUT`], the others have just what they have after a blackout that has lost nothing.
+/// So no rule lets them go on in the one case alone, and going on loses the entry.
+#[test]
+fn four_of_five_cannot_tell_whether_a_blackout_has_lost_an_entry() {
+    let lossy = Bounds {
+        down: &[2],
+        ..BLACKOUT
+    };
+    let harmless = Bounds {
+        opening: &[
+            Restart(NodeId(0), Fate::Whole),
+            Restart(NodeId(1), Fate::Whole),
+            Restart(NodeId(2), Fate::Whole),
+            Restart(NodeId(3), Fate::Whole),
+            Restart(NodeId(4), Fate::Whole),
+        ],
+        ..lossy
+    };
+    let [lost, whole] = [lossy, harmless].map(|it| it.init_states().remove(0).cluster);
+    assert!(lost.commits.len() > whole.commits.len());
+    for id in [0, 1, 3, 4].map(NodeId) {
+        assert_eq!(lost.node(id).report(), whole.node(id).report());
+    }
+    let checker = lossy.checker().spawn_dfs().join();
+    assert!(checker.discoveries().is_empty(), "they go on");
 }
 
 /// Random walks, where there are too many states for all.
@@ -263,6 +336,13 @@ fn loses_on_a_walk(bounds: Bounds, seed: u64) -> bool {
 fn each_rule_is_needed() {
     for (bug, bounds) in [
         (Bug::LeaveOutOneMore, ONE_OF_FIVE),
+        (
+            Bug::LeaveOutOneMore,
+            Bounds {
+                down: &[2],
+                ..BLACKOUT
+            },
+        ),
         (Bug::AskOnce, SLIP),
         (Bug::KeepOwnLog, ONE_OF_FIVE),
         (Bug::KeepOwnVote, ONE_OF_FIVE),

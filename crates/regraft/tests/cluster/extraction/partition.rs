@@ -114,36 +114,6 @@ fn workers_leave_an_extractor_that_is_cut_off_from_its_peers() {
 }
 
 #[test]
-fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off() {
-    let cluster = Cluster::new(5);
-    let mut wiring = Wiring::new(&cluster, "0");
-    // A node calls only the peers that it has a group with, and must reach the leader to be given another.
-    cluster.create_pairs(1);
-    let leader = cluster.status()["control"]["leader"].take();
-    let mut nodes = ["node0", "node1", "node2", "node3", "node4"];
-    nodes.sort_by_key(|it| *it != leader);
-    let (holders, behind) = nodes.split_at(3);
-    holders.iter().for_each(|node| wiring.cut(node, behind));
-    (holders.iter()).for_each(|node| cluster.await_cut(node, behind));
-    // They would else catch up over the connections that they open, and then rightly save.
-    (behind.iter()).for_each(|node| wiring.cut(node, &holders[1..]));
-    (behind.iter()).for_each(|node| cluster.await_cut(node, &holders[1..]));
-    let group = cluster.create_pairs(1);
-    let mut names = wiring.file.members().iter().map(|it| it.name.as_str());
-    (wiring.nodes).retain(|_| !holders[1..].contains(&names.next().unwrap()));
-    // Which replica is asked first differs from one try to the next.
-    std::thread::scope(|scope| {
-        for _ in 0..6 {
-            scope.spawn(|| {
-                let answers = group.store("save", &["--timeout=3s"], &group.cancellations(0..1));
-                let status = answers[0]["status"].as_str().unwrap();
-                assert!(["unknown", "busy"].contains(&status), "{answers:?}");
-            });
-        }
-    });
-}
-
-#[test]
 fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
     let cluster = Cluster::new(5);
     let mut wiring = Wiring::new(&cluster, "0");

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
-use regraft_control::{Circuit, Ending, Input, JobKey, Round, Stored};
+use regraft_control::{Circuit, Ending, Input, JobKey, Round, Split, Stored};
 use regraft_node::NodeName;
 use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,8 @@ pub enum Note {
     Gains(u32, Vec<(u64, i64)>),
     /// Control has accepted this round, which has this number from 1. Its terms are left out.
     Round(u32, u32, Round),
+    /// It is searched in pieces, and control has these so far.
+    Split(u32, Split),
 }
 
 impl Wire for Note {}
@@ -92,6 +94,8 @@ pub struct CircuitNotes {
     pub ending: Option<Ending>,
     /// Some of its rounds by their numbers, if it is cut.
     pub rounds: BTreeMap<u32, Round>,
+    /// Its pieces, if it has those. Each has notes of its own, by its place.
+    pub split: Option<Split>,
 }
 
 impl CircuitNotes {
@@ -100,6 +104,15 @@ impl CircuitNotes {
         (1..)
             .map_while(|it| self.rounds.get(&it).cloned())
             .collect()
+    }
+
+    /// What control had of it, but for its owner and its reported best.
+    pub fn to_circuit(&self) -> Circuit {
+        let (mut circuit, owner_bytes) = (Circuit::default(), 0);
+        circuit.name = self.name.clone().unwrap_or_default();
+        circuit.input = self.input.map(|files| Input { files, owner_bytes });
+        (circuit.rounds, circuit.ending) = (self.first_rounds(), self.ending.clone());
+        circuit
     }
 }
 
@@ -140,6 +153,10 @@ impl Notes {
                 });
                 rounds.extend(kept.map(|it| (number, it)));
             }
+            Note::Split(place, split) => keep_least(&mut self.at(place).split, split, |it| {
+                let bytes = Note::Split(place, it.clone()).to_bytes();
+                (Reverse(it.places.len()), bytes)
+            }),
             Note::Input(place, files) => keep_least(&mut self.at(place).input, files, order),
             Note::Owner(place, owner) => keep_least(&mut self.at(place).owner, owner, |it| {
                 (Reverse(it.epoch), it.node.to_string(), it.address.clone())
@@ -162,11 +179,9 @@ impl Notes {
     /// All of the job's circuits, for a control that has lost them.
     pub fn into_circuits(mut self) -> Vec<Circuit> {
         let circuit = |place| {
-            let notes = self.circuits.remove(&place).unwrap_or_default();
-            let (mut circuit, owner_bytes) = (Circuit::default(), 0);
-            circuit.name = notes.name.unwrap_or_default();
-            circuit.input = notes.input.map(|files| Input { files, owner_bytes });
-            circuit.ending = Some(notes.ending.unwrap_or(Ending::Forgotten));
+            let mut circuit = (self.circuits.remove(&place).unwrap_or_default()).to_circuit();
+            circuit.rounds.clear();
+            circuit.ending.get_or_insert(Ending::Forgotten);
             circuit
         };
         (0..self.job.map_or(0, |it| it.1)).map(circuit).collect()

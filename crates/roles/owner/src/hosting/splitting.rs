@@ -6,6 +6,7 @@
 
 mod pieces;
 mod timetable;
+mod trail;
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -26,6 +27,7 @@ use tokio::sync::mpsc;
 
 use self::pieces::{End, Pieces, SAVES_AHEAD, UnderWay};
 use self::timetable::{Needs, Timetable};
+use self::trail::Trail;
 use super::intake::Dossier;
 use super::results::blame_disk;
 use super::tenure::{NodeFault, Tenure};
@@ -173,7 +175,12 @@ impl Splitting {
         block_in_place(|| self.row.prepare().map(drop))?;
         let bound = cost_bound(&self.original, self.row.input_cost(), growth)?;
         let reports = (self.reported.clone(), self.dossier.brief.job_circuits);
-        watchers.spawn(self.pieces.clone().report_gains(bound, reports));
+        let trail = Trail::new(
+            self.dossier.files.clone(),
+            self.tenure.fence.circuit.place,
+            (self.row.input_cost(), needs.count as u32),
+        );
+        watchers.spawn(self.pieces.clone().report_gains(bound, reports, trail));
 
         self.take_results(needs).await?;
         self.log("all its pieces are back");

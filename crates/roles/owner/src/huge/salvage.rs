@@ -81,6 +81,9 @@ impl Salvage<'_> {
         let following = Following::new(self.client.clone(), self.capacity.clone(), checked.clone());
         following.replay(&piece.rounds, piece.best.as_ref()).await?;
         following.glance_at_all().await;
+        if piece.best.is_none() {
+            following.look_at_all().await;
+        }
         following.end_at(&[]).await?;
         block_in_place(|| {
             checked.turn_to_cheapest()?;

@@ -73,23 +73,29 @@ pub fn run_apart(nodes: usize, script: impl AsyncFn(Script) -> Result<()> + Copy
 pub async fn lose(script: &Script, group: GroupId) -> Result<()> {
     let files = script.gained().await.input.unwrap().files.group;
     let (dead, files) = (script.replicas(group).await?, script.replicas(files).await?);
+    keep_owner_off(script, &dead).await?;
+    let voters = voters(script).await?;
+    let dead_voters = voters.iter().filter(|it| dead.contains(it)).count();
+    let is_input_left = files.iter().any(|it| !dead.contains(it));
+    anyhow::ensure!(is_input_left && 2 * dead_voters < voters.len(), MISPLACED);
+    script.set_paused(&dead, true);
+    Ok(())
+}
+
+async fn voters(script: &Script) -> Result<Vec<usize>> {
+    let voters = script.client.overview().await?.voters;
+    let names = voters.iter().map(|it| split_contact(&it.address).0);
+    Ok(names.map(|it| it[1..].parse().unwrap()).collect())
+}
+
+async fn keep_owner_off(script: &Script, nodes: &[usize]) -> Result<()> {
     while let owner = script.owner().await?
-        && dead.contains(&owner)
+        && nodes.contains(&owner)
     {
         replace_owner(script).await?;
         script.set_paused(&[owner], false);
         sleep(seconds(2.0)).await;
     }
-    let overview = script.client.overview().await?;
-    let voters = (overview.voters.iter()).map(|it| split_contact(&it.address).0);
-    let is_dead = |name: &&str| dead.iter().any(|it| *name == format!("n{it}"));
-    let dead_voters = voters.filter(is_dead).count();
-    let is_input_left = files.iter().any(|it| !dead.contains(it));
-    anyhow::ensure!(
-        is_input_left && 2 * dead_voters < overview.voters.len(),
-        MISPLACED
-    );
-    script.set_paused(&dead, true);
     Ok(())
 }
 
@@ -315,4 +321,81 @@ fn an_owner_that_alone_has_the_gain_saves_it_when_a_recovery_deposes_it() {
         assert!(fetched.circuits[0].after.cost() <= reported, "{fetched:?}");
         Ok(())
     });
+}
+
+/// Has control go on from the node that is `left` with the latest log.
+async fn recover(script: &Script, left: &[usize]) -> Result<()> {
+    let (client, mut latest) = (&script.client.with_patience(seconds(30.0)), Vec::new());
+    for node in left.iter().map(|it| format!("n{it}").parse().unwrap()) {
+        latest.push((client.status(&node).await?.control.committed, node));
+    }
+    client
+        .recover_control(&latest.iter().max().unwrap().1)
+        .await?;
+    Ok(client.overview().await.map(drop)?)
+}
+
+/// What is lost together with a circuit's replicas and most of control's voters.
+#[derive(Clone, Copy, PartialEq)]
+enum Doomed {
+    Nothing,
+    Owner,
+    Input,
+}
+
+/// Ends all those at once on so many `nodes`, recovers control, and expects the reported gain.
+fn lose_replicas_and_control(nodes: usize, doomed: Doomed) {
+    run_apart(nodes, async move |script| {
+        script.submit_by(in_regions(1), 600.0).await?;
+        let circuit = script.gained().await;
+        let mut dead = script.replicas(circuit.regions[0]).await?;
+        let files = script.replicas(circuit.input.unwrap().files.group).await?;
+        keep_owner_off(&script, &dead).await?;
+        sleep(seconds(3.0)).await;
+        let (reported, owner) = (script.gained().await.cost(), script.owner().await?);
+        match doomed {
+            Doomed::Nothing => {}
+            Doomed::Owner => dead.push(owner),
+            Doomed::Input => dead.extend(&files),
+        }
+        let mut voters = voters(&script).await?;
+        let majority = voters.len() / 2 + 1;
+        voters.sort_by_key(|it| (!dead.contains(it), *it == owner, files.contains(it)));
+        dead.extend(&voters[..majority]);
+        let left = Vec::from_iter((0..nodes).filter(|it| !dead.contains(it)));
+        let is_input_left = files.iter().any(|it| left.contains(it));
+        anyhow::ensure!(
+            is_input_left != (doomed == Doomed::Input)
+                && left.contains(&owner) != (doomed == Doomed::Owner),
+            MISPLACED
+        );
+        script.set_paused(&dead, true);
+        sleep(seconds(10.0)).await;
+        recover(&script, &left).await?;
+        sleep(seconds(60.0)).await;
+        let fetched = script.fetch_now("fetched").await?.circuits;
+        assert!(
+            (fetched.first()).is_some_and(|it| Some(it.after.cost()) <= reported),
+            "the reported gain is lost"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_circuits_gain_outlives_its_five_replicas_and_most_of_control() {
+    lose_replicas_and_control(12, Doomed::Nothing);
+}
+
+#[test]
+#[should_panic(expected = "the reported gain is lost")]
+fn known_issue_five_replicas_that_are_lost_with_the_owner_take_a_circuits_gain() {
+    lose_replicas_and_control(12, Doomed::Owner);
+}
+
+/// On eight machines the same five hold both.
+#[test]
+#[should_panic(expected = "the reported gain is lost")]
+fn known_issue_five_replicas_that_are_lost_with_the_input_take_a_circuits_gain() {
+    lose_replicas_and_control(8, Doomed::Input);
 }

@@ -107,6 +107,25 @@ fn a_successor_counts_the_gain_of_a_carried_layout_as_carried() {
 }
 
 #[test]
+#[should_panic(expected = "it is searched cold")]
+fn known_issue_a_circuit_in_pieces_carries_nothing() {
+    run(1, 5, async |script| {
+        let recipe = || Recipe {
+            max_whole: Some(500),
+            ..Recipe::default()
+        };
+        script.submit_as("earlier", None, recipe(), 30.0).await?;
+        sleep(seconds(31.0)).await;
+        let earlier = remote::job(&script.client, "earlier").await?;
+        (script.submit_as(JOB, Some("earlier"), recipe(), 30.0)).await?;
+        let result = script.fetch().await?.circuits.remove(0);
+        assert!(earlier.two_qubit < result.before.two_qubit, "{earlier:?}");
+        assert!(result.carried > 0, "it is searched cold");
+        Ok(())
+    });
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn an_owners_panic_fails_its_circuit_and_no_node() {
     use regraft_store::planted::{Bug, plant};

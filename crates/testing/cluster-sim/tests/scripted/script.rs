@@ -141,8 +141,9 @@ pub fn run(seed: u64, nodes: usize, script: impl AsyncFn(Script) -> Result<()> +
         let (cluster, orders, is_done) = shared.clone();
         async move {
             let client = Client::connect(&cluster)?.with_patience(seconds(10.0));
+            let voters = if nodes == 8 { 7 } else { nodes.min(9) };
             while !(client.overview().await)
-                .is_ok_and(|it| it.nodes.len() > nodes && it.voters.len() >= nodes.min(9))
+                .is_ok_and(|it| it.nodes.len() > nodes && it.voters.len() >= voters)
             {
                 sleep(seconds(0.2)).await;
             }

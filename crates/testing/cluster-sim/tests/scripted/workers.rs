@@ -4,7 +4,7 @@ use anyhow::Result;
 use regraft_client::remote;
 use regraft_control::{CircuitId, Command, Fence, NodeId};
 use regraft_simulator::elapsed;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::script::{JOB, Script, run, seconds};
 
@@ -99,4 +99,22 @@ fn a_worker_with_notice_saves_its_gain_if_it_can_and_leaves_in_time_anyhow() {
             Ok(())
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "nobody searches it")]
+fn known_issue_a_worker_that_reaches_all_replicas_but_the_steward_does_not_search() {
+    run(1, 5, async |script| {
+        script.part(&[script.nodes]);
+        script.submit(600.0).await?;
+        let region = script.until(|it| !it.regions.is_empty()).await.regions[0];
+        let steward = script.replicas(region).await?[0];
+        script.part(&[]);
+        script.cut(&[script.nodes], &[steward]);
+        let gained = timeout(seconds(60.0), script.gained()).await;
+        script.part(&[]);
+        script.gained().await;
+        assert!(gained.is_ok(), "nobody searches it");
+        Ok(())
+    });
 }

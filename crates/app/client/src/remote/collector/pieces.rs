@@ -3,12 +3,15 @@
 //! Its owner has nothing to give until all of them have finished, and may be dead. So the client cuts the input as
 //! the owner has, puts in each piece's result or checked best, and checks the whole like any stored result.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use regraft_control::{CircuitId, Split};
+use anyhow::Context;
+use regraft_control::{Circuit, CircuitId, JobKey, Split};
 use regraft_files::{Staged, create_folder};
-use regraft_job::stored::InputManifest;
+use regraft_job::stored::{CircuitNotes, InputManifest};
+use regraft_node::Client;
 use regraft_owner::huge::{Row, Salvage};
 use regraft_owner::lower;
 use regraft_report::Part;
@@ -17,11 +20,32 @@ use regraft_runtime::task::block_in_place;
 use super::{Collector, Downloaded, Wanted};
 use crate::remote::control::answer;
 
+/// Who knows the way to each piece's best.
+#[derive(Clone, Copy)]
+pub(in crate::remote) enum Pieces<'a> {
+    /// Control, which has this job.
+    Decided(JobKey),
+    /// These notes, by their places.
+    Noted(&'a BTreeMap<u32, CircuitNotes>),
+}
+
+impl Pieces<'_> {
+    async fn at(self, client: &Client, place: u32) -> anyhow::Result<Circuit> {
+        Ok(match self {
+            Self::Decided(job) => {
+                let asked = client.control().circuit(CircuitId { job, place });
+                answer(client, asked).await?.circuit
+            }
+            Self::Noted(notes) => (notes.get(&place).context("it has no notes")?).to_circuit(),
+        })
+    }
+}
+
 impl Collector {
-    /// Writes what the pieces of the circuit `id` have so far. It is `wanted` for the stored `input`.
+    /// Writes what the `pieces` of a circuit have so far. It is `wanted` for the stored `input`.
     pub(in crate::remote) async fn join_pieces(
         self: &Arc<Self>,
-        (id, split): (CircuitId, &Split),
+        (pieces, split): (Pieces<'_>, &Split),
         wanted: &Wanted,
         input: InputManifest,
     ) -> anyhow::Result<Part> {
@@ -42,7 +66,7 @@ impl Collector {
         create_folder(path.parent().expect("it is in the output folder"))?;
         let mut proof = Staged::new(&proof_path);
         let lack = self
-            .take_pieces((id, split), &mut row, (&mut proof, &path))
+            .take_pieces((pieces, split), &mut row, (&mut proof, &path))
             .await?;
         let (written, mut part) = block_in_place(|| row.write(&wanted.name, &path))?;
         if written.is_whole_proof {
@@ -73,7 +97,7 @@ impl Collector {
     /// was, if one is. Pieces are staged for `path`, and never named.
     async fn take_pieces(
         &self,
-        (id, split): (CircuitId, &Split),
+        (pieces, split): (Pieces<'_>, &Split),
         row: &mut Row,
         (proof, path): (&mut Staged, &Path),
     ) -> anyhow::Result<Option<anyhow::Error>> {
@@ -88,14 +112,10 @@ impl Collector {
             path: path.into(),
         };
         let mut take = async |row: &mut Row, place: usize, piece_place: u32| {
-            let id = CircuitId {
-                place: piece_place,
-                ..id
-            };
             let (piece, _) = block_in_place(|| row.piece(place));
             let outcome = async {
-                let brief = answer(&self.client, self.client.control().circuit(id)).await?;
-                salvage.outcome(piece_place, &brief.circuit).await
+                let circuit = pieces.at(&self.client, piece_place).await?;
+                salvage.outcome(piece_place, &circuit).await
             };
             match outcome.await {
                 Ok(Some(([result, proof], part))) => {

@@ -112,8 +112,7 @@ fn a_cut_job_that_control_has_lost_while_it_ran_keeps_its_gain() {
 }
 
 #[test]
-#[should_panic(expected = "its gain is lost")]
-fn known_issue_a_circuit_in_pieces_that_control_has_lost_while_it_ran_loses_its_gain() {
+fn a_circuit_in_pieces_that_control_has_lost_while_it_ran_keeps_its_gain() {
     lose_a_running_job("--max-whole=20k", false);
 }
 

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use super::timetable::Timetable;
+use super::trail::Trail;
 use crate::Recipe;
 use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{FIRST_EPOCH, Tenure};
@@ -371,11 +372,12 @@ impl Pieces {
     }
 
     /// Tells control of what they have reported together, for ever. `bound` makes of their gain a cost that the
-    /// result will not exceed. `reported` gets each before control does.
+    /// result will not exceed. `reported` gets each before control does, and the `trail` the way to it.
     pub async fn report_gains(
         self: Arc<Self>,
         bound: impl Fn(Cost) -> Option<Cost>,
         (reported, job_circuits): (Arc<Mutex<Option<Cost>>>, u32),
+        mut trail: Trail,
     ) {
         let mut known = Vec::<Circuit>::new();
         loop {
@@ -385,7 +387,7 @@ impl Pieces {
             )
             .await;
             known.resize_with(places.len(), Circuit::default);
-            for (circuit, place) in known.iter_mut().zip(places) {
+            for (circuit, &place) in known.iter_mut().zip(&places) {
                 if circuit.ending.is_none() {
                     *circuit = self.find_in(place, Some).await;
                 }
@@ -398,6 +400,7 @@ impl Pieces {
             else {
                 continue;
             };
+            let _tried_again_with_the_next = trail.extend(&places, &known).await;
             *reported.lock() = Some(cost);
             let best = Best {
                 cost,
