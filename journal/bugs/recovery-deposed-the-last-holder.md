@@ -11,4 +11,4 @@ With real processes, `fetch` had the reported gain 16 s after the recovery, once
 
 **Test.** `an_owner_that_alone_has_the_gain_saves_it_when_a_recovery_deposes_it`. The earlier test could not tell this from the loss of the owner or of the input, which were often on the same five.
 That one ends no voter, so `a_circuits_gain_outlives_its_five_replicas_and_most_of_control` does, and recovers control. The two losses that are left each have a `known_issue_five_replicas_that_are_lost_with_...`.
-On eight and nine machines the input was on the circuit's five in 18 of 18 simulated placements, so the fix helps only on more.
+On eight and nine machines the input was on the circuit's five in 18 of 18 simulated placements, so that test has twelve.
