@@ -24,4 +24,32 @@ The geometric mean of the gain is 12. These six were in view during the work. Th
 
 **What failed.** At first each part of the map got only a newly annealed layout. On LUCJ that route had 3,228 gates, and a chance of 0.012. The pass never returns more gates than it was given, so it returned its input. Starting from the leader's layout cured that.
 
-**What is left.** The plugin's promise about the count comes first, so a likelier route with more gates than Qiskit's own is still given up.
+## The plugin's two promises
+
+The plugin must have no more two-qubit gates than the stage that it replaces, and no lower chance of success. It compared only the count, and a likelier route with more gates gave way to Qiskit's result, unoptimised.
+
+It now compares both with that stage's result, after moving that to the best qubits that run it. It returns the first of these that is no worse in either:
+
+1. The search of its own input, with a free layout.
+2. The same of Qiskit's result, unless that comes back unchanged.
+3. A search of Qiskit's result on its own pairs, moved to better qubits.
+4. Qiskit's result, so moved.
+
+Each search takes the pass's 10 s. The third is tried only if the target has errors.
+
+The trials were random circuits of 6 to 11 qubits on a grid of 12, with errors of 0.2 to 10% on pairs, at level 3 and with one run each (`noisy_case` in `test_error_rates.py`). Each cell has the `cz` and the chance.
+
+| Seed | Error of `sx` | Qiskit | Before | After |
+|--:|--:|--:|--:|--:|
+| 4 | 2% | 12; 0.374 | 12; 0.213 | 12; 0.383 |
+| 6 | 2% | 15; 0.271 | 15; 0.236 | 13; 0.435 |
+| 7 | 2% | 15; 0.433 | 15; 0.244 | 15; 0.467 |
+| 17 | 2% | 18; 0.319 | 18; 0.202 | 15; 0.406 |
+| 22 | 2% | 15; 0.354 | 15; 0.210 | 15; 0.370 |
+| 18 | 0.01% | 19; 0.873 | 20; 0.925 | 19; 0.877 |
+
+Four more seeds at 2% were above Qiskit before, and are the same. With small errors of `sx`, 24 circuits were never less likely than Qiskit's. The third candidate cut five of them by 2 to 6 more gates.
+
+**A wrong guess.** I expected a lower chance to come from a bad route, and tested that by showing the router inverted errors. The last move to better qubits made up for it on all eight seeds. It comes from one-qubit gates, which Qiskit merges numerically.
+
+**What is left.** The count still comes first, as seed 18 shows. `RegraftPass` alone compares itself with no stage. And the comparison is with the level that the caller chose, so it is with level 3 only at that level.

@@ -27,4 +27,4 @@ The guess that it costs under 2% holds only for the first. In the others most of
 
 A file with kept gates is never taken for a routed one, since the pairs that are left could well be a device's.
 
-**Not built.** Manifests and Python have no such option, but a file can have the comment. The passes would need to rebuild these gates.
+**In Python.** The passes hand the option to the program, and build the three gates from its result. They could have held such gates back, as they do a measurement. Then a Toffoli gate inside a larger gate would be lowered, and `ccz` alone would mean something else than on the command line.

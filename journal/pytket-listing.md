@@ -43,3 +43,22 @@ Seconds of Python's processor time, side by side on a machine so busy that the b
 | 60,000 in a chain on 150 | 9.0, 5.6 | 2.4, 1.3 | |
 
 **The pass gains nothing on the benchmark**, and stays about ten times as slow as Qiskit's. Most of what is left is spent inside pytket.
+
+## The floor
+
+Seconds of processor time for the benchmark's 500,000 gates, in one run on a machine so busy that the pass took 42.7 and not 27:
+
+| Part | Seconds | Whose code |
+|---|--:|---|
+| Copies around any custom pass. One that only returns a ready circuit took 12.0. | 11.9 | pytket's |
+| The rebase to tags | 10.9 | pytket's, but for a cached callback |
+| Its graph | 6.0 | pytket's |
+| The walk and the text | 4.3 | Ours |
+| `add_gate` for the result | 3.4 | Mostly pytket's |
+| The listing that is given up | 3.4 | Mostly pytket's |
+| Looking for angles that are alike, and the rest | 2.8 | Both |
+
+So three quarters go into four calls of pytket that this design needs. No pass can get under the copies and `add_gate`, which are 36%, or about 10 of the 27 s. That is three times the whole of Qiskit's pass.
+
+The profile did show a fixed cost. `pytket.utils.graph` loads SciPy's statistics and more, and only wide circuits need it. `import regraft.pytket` took 3.0 to 3.4 s of processor time, and now takes 0.7 to 0.8 (three runs each).
+The benchmark itself had stopped working when `optimize_listed` got another argument.

@@ -7,6 +7,8 @@ It counted as six gates, where a line needs seven or more. So Qiskit's result wo
 
 **The same mistake.** Qiskit also routes over pairs and qubits with an error of 1. That needs fewer gates than going round them, so the plugin returned a circuit on a dead pair, which the manual rules out.
 
-**Fix.** Qiskit's result counts only if all its gates are on pairs of the map, and none is on anything dead.
+A third case came from 120 seeded transpilations. The stage was built without the map, to keep it from moving qubits. That also took away its step that turns gates round, and Qiskit 2.6 needs that step inside a block of control flow. So its result had `ecr` against a one-way pair.
 
-**Tests.** `test_the_plugin_routes_a_wide_gate_that_qiskit_leaves_whole` and `test_the_plugin_stays_off_what_is_dead_though_qiskit_has_fewer_gates_there`. No search can close the gap in either, so neither depends on time.
+**Fix.** Qiskit's result counts only if the target has each of its instructions, or without a target if all are on pairs of the map. None may be on anything dead. The stage keeps its map, and a named layout method keeps it from moving qubits.
+
+**Tests.** `test_the_plugin_routes_a_wide_gate_that_qiskit_leaves_whole` and `test_the_plugin_stays_off_what_is_dead_though_qiskit_has_fewer_gates_there`. No search can close the gap in either, so neither depends on time. `test_the_plugin_takes_qiskits_shorter_block_along_a_one_way_pair` has the third case. All were seen to fail.

@@ -52,9 +52,11 @@ def to_pytket(circuit: QuantumCircuit) -> Circuit:
 def measure(name: str, run_pass: Callable[[], object]) -> None:
     marks = [perf_counter()]
 
-    def timed(source: Path, out: Path, options: Options, job_list: Path | None) -> Report:
+    def timed(
+        source: Path, out: Path, options: Options, job_list: Path | None, **rest: bool
+    ) -> Report:
         marks.append(perf_counter())
-        report = optimize_listed(source, out, options, job_list)
+        report = optimize_listed(source, out, options, job_list, **rest)
         marks.append(perf_counter())
         return report
 

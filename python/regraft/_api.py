@@ -38,6 +38,8 @@ class JobOptions(TypedDict, total=False):
     zero: Zero
     """The qubits that start in 0: numbers, ranges such as `"17-83"`, registers' names, `"all"`, and
     `"resets"` to use the 0 after each reset. The result equals the input only on such states."""
+    keep_gates: str | Iterable[str] | None
+    """Which of `"ccx"`, `"ccz"` and `"cswap"` stay whole. No such gate fits a map."""
     max_depth: float | Literal["none", "auto"] | None
     """The most two-qubit depth of a result, as a multiple of its input's. By default that is 1.1
     for a routed circuit that has a `coupling`, hardware qubits or a device's gates."""
@@ -135,7 +137,14 @@ def as_flags(options: JobOptions) -> Iterator[dict[str, object]]:
     times = {"time": options.get("time"), "keep": options.get("keep")}
     spelt = {name: f"{round(each * 1000)}ms" for name, each in times.items() if each is not None}
     with _as_flag(options.get("coupling")) as coupling:
-        yield {**options, **spelt, "coupling": coupling, "zero": zero_list(options.get("zero"))}
+        lists = {"zero": zero_list(options.get("zero")), "keep_gates": kept_gates(options)}
+        yield {**options, **spelt, **lists, "coupling": coupling}
+
+
+def kept_gates(options: JobOptions) -> str | None:
+    """The value for `--keep-gates`. There is none if no gate is listed."""
+    gates = options.get("keep_gates") or ()
+    return (gates if isinstance(gates, str) else ",".join(gates)) or None
 
 
 def judged(report: Report, stacklevel: int) -> Report:

@@ -34,7 +34,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 from typing import Any, Generic, NamedTuple, TypeVar
 
-from regraft._api import Options, check_names, optimize_listed, verify, verify_batch
+from regraft._api import Options, check_names, kept_gates, optimize_listed, verify, verify_batch
 from regraft._program import RegraftError, StrPath, delete_job
 from regraft._results import CircuitReport, Layout, Verification
 from regraft._zeros import zero_list
@@ -92,6 +92,7 @@ def pass_options(options: PassOptions) -> PassOptions:
     if not (coupling is None or isinstance(coupling, str | os.PathLike)):
         options["coupling"] = list(coupling)
     options["zero"] = zero_list(options.get("zero"))
+    options["keep_gates"] = kept_gates(options)
     return options
 
 

@@ -14,15 +14,11 @@ from typing import cast
 from pytket.circuit import BarrierOp, Circuit, Op, OpType, UnitID  # type: ignore[attr-defined]
 from pytket.passes import RebaseCustom
 from pytket.predicates import CompilationUnit, GateSetPredicate
-from pytket.utils.graph import Graph
 
 from regraft._exchange import Angle
 
 _FENCES = {OpType.Measure, OpType.Reset, OpType.Barrier}
 _TAG_BASE = 1000
-
-# pytket searches all wires for those of each command, so many in the time of one step.
-_WIRES_PER_STEP = 75
 
 
 def is_listable(circuit: Circuit, gates: set[OpType]) -> bool:
@@ -34,17 +30,6 @@ def is_listable(circuit: Circuit, gates: set[OpType]) -> bool:
         and GateSetPredicate(gates | _FENCES).verify(circuit)
         and len({barrier.data for barrier in barriers}) <= 1
     )
-
-
-def listing_steps(circuit: Circuit, exact_from: int) -> float:
-    """What pytket's own listing costs for each gate, where a step is one wire in one layer. The
-    depth takes time to find, so below `exact_from` wires the answer is only a rough bound."""
-    width = circuit.n_qubits + circuit.n_bits
-    if width < exact_from or not circuit.n_gates:
-        return width
-    # `Circuit.depth` is as slow as the listing.
-    depth = circuit.get_resources().get_gate_depth().get_max()
-    return width * (depth / circuit.n_gates + 1 / _WIRES_PER_STEP)
 
 
 def meanings_as_it_is(
@@ -90,6 +75,9 @@ def describe(circuit: Circuit, plain: set[OpType]) -> tuple[Circuit, dict[str, l
 
 def walk(circuit: Circuit) -> Iterator[tuple[str, tuple[int, ...]]]:
     """Each operation's description and wires, in a causal order. Wires count qubits, then bits."""
+    # This loads SciPy and more, which takes longer than all else that a small circuit needs.
+    from pytket.utils.graph import Graph
+
     graph = Graph(circuit)
     # A port is numbered by its node, plus `count` for each port before it.
     count = max(graph.node_data) + 1

@@ -22,20 +22,25 @@ _DROPPED = 1e-5
 
 
 def own_stage(config: PassManagerConfig, level: int | None) -> PassManager | None:
-    """The stage as exact as it can be made, without the step that moves qubits."""
+    """The stage as exact as it can be made, without the step that moves qubits. Qiskit leaves that
+    out after a layout by a named method. The map must stay, or gates would not be turned to fit."""
     config = copy(config)
-    config.approximation_degree, config.coupling_map = 1.0, None
+    config.approximation_degree, config.layout_method = 1.0, "trivial"
     return PassManagerStagePluginManager().get_passmanager_stage(
         "optimization", "default", config, 2 if level is None else level
     )
 
 
 def is_on_device(result: QuantumCircuit, target: Target | None, options: PassOptions) -> bool:
-    """Whether the device can run the stage's `result`. Qiskit routes over dead pairs and qubits,
-    and without a basis it does not route gates on three qubits or more."""
-    sites = {on for _, on in actions(result)}
+    """Whether the device can run the stage's `result`, with no qubit moved. Qiskit routes over dead
+    pairs and qubits, and without a basis it does not route gates on three qubits or more."""
+    if result.layout is not None:
+        return False
+    calls = {(step.name, on) for step, on in actions(result)}
+    sites = {on for _, on in calls}
     if target is not None:
-        return not any(dead <= {*on} for dead in dead_sites(target) for on in sites)
+        is_live = not any(dead <= {*on} for dead in dead_sites(target) for on in sites)
+        return is_live and all(target.instruction_supported(*call) for call in calls)
     pairs = {*map(frozenset, listed_pairs(options.get("coupling")))}
     return not has_map(options) or all(len(on) < 2 or frozenset(on) in pairs for on in sites)
 
@@ -60,6 +65,8 @@ def _is_rounded(circuit: QuantumCircuit) -> bool:
         if step.name == "unitary" and len(step.qubits) == 2:
             matrix = step.operation.to_matrix()
             near, exact = (TwoQubitWeylDecomposition(matrix, it) for it in (1 - 1e-9, None))
-            if max(abs(getattr(near, it) - getattr(exact, it)) for it in "abc") > _NOISE:
+            # Where `a` is pi/4, as in a swap, `c` has either sign.
+            gaps = (near.a - exact.a, near.b - exact.b, abs(near.c) - abs(exact.c))
+            if max(map(abs, gaps)) > _NOISE:
                 return True
     return False

@@ -58,7 +58,7 @@ class CircuitReport:
     unchanged: str | None
     """Why the result is the input, if the best found was worse: `more_two_qubit_gates`,
     `larger_or_deeper`, `too_deep`, `more_rotations` or `against_a_direction`. The Qiskit pass
-    adds `off_target`."""
+    adds `off_target`, and its plugin `less_likely_to_succeed`."""
     coupling: str
     """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int

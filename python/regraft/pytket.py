@@ -368,6 +368,9 @@ def _signed(half_turns: float) -> float:
 
 
 def _make_gate(name: str, angles: list[Angle]) -> Op:
+    if name == "ccz":
+        # `Op.create` cannot say how many qubits it has.
+        return Circuit(3).add_gate(OpType.CnZ, [0, 1, 2]).get_commands()[0].op
     return Op.create(_TYPES[name], angles)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
-from typing import Any, Literal, Unpack
+from typing import Any, Literal, NamedTuple, Unpack
 
 from qiskit.circuit import (
     CircuitInstruction,
@@ -166,9 +166,16 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         return result
 
 
+class _Outcome(NamedTuple):
+    """What a stage may return, and the properties that go with it."""
+
+    circuit: QuantumCircuit
+    properties: PropertySet
+
+
 class _Stage(RegraftPass):
-    """The pass in place of the stage `theirs`. Where that does better with a result that the device
-    can run, the pass starts again from that result."""
+    """The pass in place of the stage `theirs`. If the device can run that stage's result, this one
+    has no more two-qubit gates, and with a free layout no lower chance of success."""
 
     def __init__(
         self, theirs: PassManager | None, target: Target | None, **options: Unpack[PassOptions]
@@ -178,26 +185,73 @@ class _Stage(RegraftPass):
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
         circuit = dag_to_circuit(dag)
-        ours, properties = self._from(circuit)
-        theirs = ours if self._theirs is None else self._theirs.run(circuit)
-        if not is_on_device(theirs, self._target, self._options):
-            theirs = ours
-        if _has_more(ours, theirs) and (cause := objection(circuit, properties["regraft"])):
-            message = f"Qiskit's own stage leaves fewer two-qubit gates, but {cause}"
-            warnings.warn(message, RuntimeWarning, stacklevel=1)
-        elif _has_more(ours, theirs):
-            ours, properties = self._from(theirs)
-            if _has_more(ours, theirs):
-                report = properties["regraft"]
-                report = replace(report, after=report.before, unchanged="more_two_qubit_gates")
-                ours, properties = theirs, PropertySet(regraft=replace(report, layout=None))
-        self.property_set.update(properties)
-        return circuit_to_dag(ours, copy_operations=False)
+        ours = self._searched(circuit)
+        if self._theirs is not None:
+            theirs = self._theirs.run(circuit)
+            if is_on_device(theirs, self._target, self._options):
+                ours = self._no_worse(circuit, ours, theirs)
+        self.property_set.update(ours.properties)
+        return circuit_to_dag(ours.circuit, copy_operations=False)
 
-    def _from(self, circuit: QuantumCircuit) -> tuple[QuantumCircuit, PropertySet]:
+    def _no_worse(
+        self, circuit: QuantumCircuit, ours: _Outcome, theirs: QuantumCircuit
+    ) -> _Outcome:
+        """Takes two results for `circuit`. If `ours` is worse, it starts again from `theirs`."""
+        report = ours.properties["regraft"]
+        bar = self._placed(theirs, report)
+        if not self._is_worse(ours.circuit, bar.circuit):
+            return ours
+        if cause := objection(circuit, report):
+            if _has_more(ours.circuit, theirs):
+                message = f"Qiskit's own stage leaves fewer two-qubit gates, but {cause}"
+                warnings.warn(message, RuntimeWarning, stacklevel=1)
+            return ours
+        again = self._searched(theirs)
+        report = again.properties["regraft"]
+        # The likeliest route may be longer than Qiskit's, whose own can still lose gates.
+        is_given_up = report.unchanged or self._is_worse(again.circuit, bar.circuit)
+        if is_given_up and self._chance(theirs) is not None:
+            options: PassOptions = {**self._options, "layout": "keep", "coupling": "input"}
+            kept = self._searched(theirs, RegraftPass(self._target, **options))
+            again = self._placed(kept.circuit, kept.properties["regraft"])
+        if not self._is_worse(again.circuit, bar.circuit):
+            return again
+        has_more = _has_more(again.circuit, theirs)
+        why = "more_two_qubit_gates" if has_more else "less_likely_to_succeed"
+        return self._placed(theirs, replace(report, after=report.before, unchanged=why))
+
+    def _searched(self, circuit: QuantumCircuit, search: RegraftPass | None = None) -> _Outcome:
         dag, properties = circuit_to_dag(circuit), PropertySet(self.property_set)
-        result = self._optimize(dag, dag.op_nodes(), properties)
-        return circuit if result is None else result, properties
+        result = (search or self)._optimize(dag, dag.op_nodes(), properties)
+        result = circuit if result is None else result
+        if self._target is not None and library(self._target) is None:
+            result = PassManager([Optimize1qGatesDecomposition(target=self._target)]).run(result)
+            chance = success(self._target, result)
+            properties["regraft"] = replace(properties["regraft"], estimated_success=chance)
+        return _Outcome(result, properties)
+
+    def _placed(self, circuit: QuantumCircuit, report: CircuitReport) -> _Outcome:
+        """A `circuit` in the layout that the stage was given, on better qubits if it may move."""
+        result, report = circuit, replace(report, layout=None)
+        if self._target is not None:
+            if self._chance(circuit) is not None:
+                result, report = _with_lower_error(circuit, self._target, report)
+            report = replace(report, estimated_success=success(self._target, result))
+        properties = PropertySet(self.property_set, regraft=report)
+        if report.layout is not None:
+            blank = circuit_to_dag(circuit.copy_empty_like())
+            record(report.layout, blank, result.qubits, properties)
+        return _Outcome(result, properties)
+
+    def _chance(self, circuit: QuantumCircuit) -> float | None:
+        """That of success, if it decides the layout."""
+        if self._target is None or self._options.get("layout") != "free":
+            return None
+        return success(self._target, circuit)
+
+    def _is_worse(self, circuit: QuantumCircuit, other: QuantumCircuit) -> bool:
+        own, its = self._chance(circuit), self._chance(other)
+        return _has_more(circuit, other) or (own is not None and its is not None and own < its)
 
 
 def _has_more(circuit: QuantumCircuit, other: QuantumCircuit) -> bool:
@@ -220,11 +274,9 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
             pairs = "auto" if config.coupling_map is None else config.coupling_map.get_edges()
             options["coupling"] = pairs
             return PassManager([_Stage(theirs, None, **options)])
-        if library(config.target):
-            return PassManager([_Stage(theirs, config.target, **options)])
-        options["rules"] = "auto"
-        merge = Optimize1qGatesDecomposition(target=config.target)
-        return PassManager([_Stage(theirs, config.target, **options), merge])
+        if library(config.target) is None:
+            options["rules"] = "auto"
+        return PassManager([_Stage(theirs, config.target, **options)])
 
 
 def _registers(dag: DAGCircuit, properties: PropertySet) -> dict[str, list[int]]:

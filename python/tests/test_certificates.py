@@ -5,10 +5,12 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+from regraft._program import program
+
 
 def test_both_keys_pass_strict_checking(tmp_path: Path) -> None:
     (tmp_path / "hosts").write_text("a.invalid\nb.invalid\nc.invalid\n")
-    init = ["regraft", "cluster", "init", "--hosts", "hosts", "--dir", "."]
+    init = [str(program()), "cluster", "init", "--hosts", "hosts", "--dir", "."]
     subprocess.run(init, cwd=tmp_path, check=True, capture_output=True)
     there, back = ssl.MemoryBIO(), ssl.MemoryBIO()
 

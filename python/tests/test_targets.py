@@ -3,17 +3,19 @@
 from typing import Literal
 
 import pytest
+from devices import assert_runs_alike
 from qiskit import QuantumCircuit, transpile
 from qiskit.circuit.library import PermutationGate
 from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import Operator
-from qiskit.transpiler import CouplingMap, PassManager, Target
+from qiskit.transpiler import CouplingMap, PassManager, PassManagerConfig, Target
 from qiskit.transpiler.passes import GatesInBasis
 from test_layouts import assert_equal_through_its_layout, outcomes, tangle
 
 from regraft import RegraftError
+from regraft._qiskit_stage import own_stage
 from regraft._qiskit_target import actions
-from regraft.qiskit import RegraftPass
+from regraft.qiskit import RegraftPass, RegraftPlugin
 
 LINE = CouplingMap.from_line(5)
 
@@ -150,3 +152,26 @@ def test_the_plugin_stays_off_what_is_dead_though_qiskit_has_fewer_gates_there(
     result = transpile(circuit, target=target, optimization_method="regraft", seed_transpiler=1)
     assert not any(set(dead) <= set(on) for _, on in actions(result))
     assert_equal_through_its_layout(result, circuit)
+
+
+@pytest.mark.parametrize("level", [2, 3])
+def test_the_plugin_takes_qiskits_shorter_block_along_a_one_way_pair(
+    monkeypatch: pytest.MonkeyPatch, level: int
+) -> None:
+    """No exact rule makes three of these six gates. Qiskit does, and must then turn them round."""
+    monkeypatch.setattr("regraft._exchange.PASS_SECONDS", 0.3)
+    ring, gates = CouplingMap.from_ring(3, bidirectional=False), ["rz", "sx", "x", "ecr"]
+    target = GenericBackendV2(3, gates, coupling_map=ring, seed=1, control_flow=True).target
+    circuit, block = QuantumCircuit(3, 1), QuantumCircuit(2, 1)
+    for turn in range(6):
+        block.ecr(1, 0)
+        for qubit in (0, 1, 0, 1):
+            block.rz(0.3 + 0.17 * turn + qubit, qubit)
+            block.sx(qubit)
+    circuit.if_test((0, 1), block, [0, 2], [0])
+    config = PassManagerConfig(target=target, coupling_map=ring, initial_layout=[0, 1, 2])
+    for stage in (own_stage(config, level), RegraftPlugin().pass_manager(config, level)):
+        assert stage is not None
+        result = stage.run(circuit)
+        assert [on for _, on in actions(result) if len(on) == 2] == [(2, 0)] * 3
+        assert_runs_alike(result, circuit, target)
