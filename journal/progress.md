@@ -81,7 +81,8 @@ A simulated job of 30 s whose owner is killed 2.5 s before its deadline was 1.9 
 Other changes gave the 40 simulated jobs new paths, and then one was 15 s late. Its leader reached just four of the eight other voters, and its own syncs took up to 8 s.
 So each proposal waited for its disk, and `Finish` took 16 s. A leader handed over only after 15 s with no progress at all, and this one always made some.
 
-A leader now also hands over if its last proposal took a second and its node has stalled, to a voter that has not. All 40 jobs are then within a second of their deadline.
+A leader now also hands over if its last proposal took a second and its node has stalled, to a voter that has not.
+That was too narrow. On the next paths a job was 17 s late, with a cut leader and a slow disk on another node. So a leader whose proposals are slow also hands over if it misses a voter whose heartbeats arrive. All 40 jobs are then within a second of their deadline.
 The job that was 3.9 s late had slow disks too, but its path is gone, so I cannot show that the cause was the same.
 
 With syncs of up to 4 s the handover can take over 15 s, which is the aim: a sync that is quick by chance clears the stall. Its test first had that limit and missed it on one seed of three, so it shows only that the leader hands over.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use regraft_consensus::{MAX_COMMAND_BYTES, Peer, Role, voter_count};
+use regraft_consensus::{Follower, MAX_COMMAND_BYTES, Peer, Role, voter_count};
 use regraft_control::{
     ClusterEpoch, Command, NewGroup, NodeId, Outcome, Proposal, Refusal, State,
     wanted_voters_avoiding,
@@ -27,8 +27,10 @@ use crate::term::Term;
 
 /// The pause before a leader whose proposal has failed tries again.
 const RETRY: Duration = Duration::from_millis(500);
-/// A leader whose proposals take so long, and whose node has stalled, hands over.
+/// A leader whose proposals take so long hands over, if its node has stalled or it misses a voter that runs.
 const SLOW_PROPOSAL: Duration = Duration::from_secs(1);
+/// A voter that has not answered for so long is missed.
+const MISSED_AFTER: Duration = Duration::from_secs(5);
 /// The time is logged this often while a job runs, so a new leader's clock is at most that late.
 const TICK_MS: u64 = 1_000;
 const IDLE_TICK_MS: u64 = 60_000;
@@ -154,11 +156,19 @@ async fn lead(
                 // One that loses its vote hands over anyway.
                 let me = status.borrow().leader.clone()?;
                 if wanted.is_empty() || wanted.contains(&me) {
-                    // A slow disk does no harm while enough other voters answer.
-                    let crawls = |name: &str| {
-                        let is_stalled = |it| term.planner.lock().progress.is_stalled(it);
-                        took >= SLOW_PROPOSAL && state.node_named(name).is_some_and(is_stalled)
+                    let is_missed = |it: &Follower| {
+                        (it.peer != me && voters.contains(&it.peer))
+                            && it.silent_for.is_none_or(|it| it >= MISSED_AFTER)
+                            && is_heard(split_contact(&it.peer.address).0)
                     };
+                    let misses_voters = progress.iter().any(is_missed);
+                    let is_hindered = |name: &str| {
+                        let is_stalled = |it| term.planner.lock().progress.is_stalled(it);
+                        state.node_named(name).is_some_and(is_stalled)
+                            || misses_voters && name == split_contact(&me.address).0
+                    };
+                    // Neither a slow disk nor a cut does harm while enough voters answer at once.
+                    let crawls = |name: &str| took >= SLOW_PROPOSAL && is_hindered(name);
                     successor = (term.stalls.lock()).successor(&me, &voters, &progress, crawls);
                 }
             }

@@ -60,6 +60,8 @@ fn a_saved_input_is_not_called_missing_on_the_word_of_replicas_that_are_cut_off(
             let (holders, behind) = replicas.split_at(3);
             script.cut(holders, behind);
             sleep(seconds(0.01)).await;
+            // Else the client may hand the input to one that is to lack it.
+            client.favour_one_of(&group, &[1]);
             client.save_input(&group, batches).await?;
             let diff = cancellation(&script, id, 0).await?;
             let batch = Batch::of_diffs([&diff], |_| false).remove(0);
