@@ -80,11 +80,16 @@ impl Rerouting {
         matches!(*self.stage, Stage::Over).then_some(&self.best)
     }
 
-    /// Comes to an end within about so much more `work`. A beam that is under way is lost.
+    /// Comes to an end within about so much more `work`. A beam or a trial that is under way is lost, and
+    /// annealing gets that work.
     pub fn hurry(&mut self, work: u64) {
         match &mut *self.stage {
             Stage::Annealing(refinement) => refinement.hurry(work),
-            _ => *self.stage = Stage::Over,
+            Stage::Over => {}
+            _ => {
+                self.work = self.work.min(work);
+                *self.stage = Stage::Annealing(self.annealing(None, 100));
+            }
         }
     }
 

@@ -328,6 +328,22 @@ fn a_rerouting_that_is_hurried_ends_soon_with_a_valid_route_that_is_no_dearer() 
 }
 
 #[test]
+fn a_rerouting_that_is_hurried_in_its_trials_anneals_with_the_work_that_is_left() {
+    const WORK: u64 = 20_000_000;
+    let circuit = mostly_commuting(24, 100, 50, &mut SmallRng::seed_from_u64(2));
+    let (device, task) = (grid(24, 5), Task::new(&circuit, kinds(), (0..24).collect()));
+    let (given, task) = (search(&device, &task, 1), Arc::new(task));
+    let mut rerouting = Rerouting::new(device.clone(), task.clone(), (given.clone(), 0.0), WORK, 1);
+    rerouting.hurry(WORK / 20);
+    let (route, work) = rerouted(rerouting, u64::MAX);
+    assert_valid(&device, &task, &route);
+    assert!(
+        route.cnots < given.cnots * 9 / 10 && work < WORK / 15,
+        "{work}"
+    );
+}
+
+#[test]
 fn a_route_of_millions_of_cnots_is_scored_without_overflow() {
     // Each qubit of a line meets one after another from all over it, in gates that do not commute.
     let rng = &mut SmallRng::seed_from_u64(0);

@@ -81,13 +81,21 @@ impl Lap {
     pub fn advance(
         &mut self,
         draft: &mut Draft,
+        nominal_stay: u64,
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
+        // The stay also falls as a machine turns out slow. Annealing can cool faster then, but an opening
+        // that is hurried has no plan yet, and gets no second chance. So that goes by the clock alone.
+        let stay = match self.style.only_refines {
+            true => draft.stay,
+            false => nominal_stay,
+        };
         let Some((nodes, mut attempt)) = self.current.take() else {
+            self.late_stay = stay / LATE_PART;
             return self.begin_region(draft, searcher, meter);
         };
-        if draft.stay < self.late_stay {
+        if stay < self.late_stay {
             attempt.hurry(draft.stay / LATE_PART);
         }
         let venture = &mut self.venture;
@@ -162,7 +170,6 @@ impl Lap {
             // A bound on depth knows only the draft's gates.
             may_borrow: is_cut && draft.timing.is_none() && venture.may_borrow(nodes.len()),
         };
-        self.late_stay = draft.stay / LATE_PART;
         match Attempt::new(
             &self.rules,
             (&venture.tile, &nodes),

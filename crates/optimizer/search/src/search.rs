@@ -170,7 +170,7 @@ impl Searcher {
         self.memory.news(&mut heard);
         TileSearch {
             heard,
-            laps: draft.is_coupled().then(Laps::default),
+            laps: draft.is_coupled().then(|| Laps::on(wires.count())),
             expansions: self.has_rzz().then(Expansions::default),
             ..TileSearch::new(draft, effort)
         }

@@ -33,6 +33,8 @@ pub(crate) struct Facts {
     pub has_given_way: bool,
     /// Whether work is under way that needs the tile as it is.
     pub is_engaged: bool,
+    /// Whether a lap of routing has begun that the steward may rather give to a crowd.
+    pub offers_lap: bool,
     /// Whether a race between openings has taken time since the last facts.
     pub has_raced: bool,
     /// Its two-qubit gates, with every win so far.
@@ -303,7 +305,8 @@ impl Cycle {
     fn stays(&mut self, facts: Facts, terms: LeaseTerms, now_ms: u64) -> bool {
         // A first pass that is cut short is mostly lost, and the next holder begins it again.
         if !facts.has_had_first_pass {
-            return facts.is_engaged || now_ms < self.began_ms + terms.first_pass_ms;
+            let has_time = now_ms < self.began_ms + terms.first_pass_ms;
+            return facts.is_engaged || has_time && !facts.offers_lap;
         }
         let has_raced = std::mem::take(&mut self.has_raced);
         let pays = |then: &i64| (then - facts.two_qubit) * PAYING_PART > facts.two_qubit;
@@ -387,6 +390,25 @@ mod tests {
         }
         cycle.extend(100, false, false, 200);
         assert!(!cycle.is_overdue());
+    }
+
+    #[test]
+    fn a_first_pass_outlasts_its_lease_unless_a_crowd_may_share_its_lap() {
+        let terms = LeaseTerms {
+            search_ms: 100,
+            first_pass_ms: 10_000,
+            ..LeaseTerms::default()
+        };
+        for offers_lap in [false, true] {
+            let facts = Facts {
+                is_open: true,
+                offers_lap,
+                ..Facts::default()
+            };
+            let mut cycle = Cycle::new(Some(terms), 0);
+            assert_eq!(cycle.next(facts, 0), Step::Search(100));
+            assert_eq!(cycle.next(facts, 100) == Step::Ask, offers_lap);
+        }
     }
 
     /// No harvest takes wins that gain nothing by themselves.

@@ -92,6 +92,7 @@ impl TileRun {
             has_had_first_pass: self.search.has_had_first_pass(),
             has_given_way: self.search.has_given_way(),
             is_engaged: self.search.is_engaged(),
+            offers_lap: self.search.offers_lap(),
             has_raced: self.search.take_has_raced(),
             two_qubit: (self.cost - self.search.withheld()).two_qubit,
             is_clear: self.circuit.is_clear(worker),

@@ -98,6 +98,14 @@ impl Schedule {
         self.due_age == 0.0
     }
 
+    /// Calls off any opening lap after the first.
+    pub fn end_opening(&mut self) {
+        if self.is_opening() && self.last.is_some() {
+            self.count_lap();
+            self.end_phase();
+        }
+    }
+
     /// The lap that is due, if there is one and time for it, on a tile of so many `gates` that may
     /// have `stay` more tries. Walks have had `age` for each gate.
     pub fn next_lap(&mut self, gates: i64, stay: u64, age: f32) -> Option<Style> {
@@ -243,6 +251,17 @@ mod tests {
         for (stay, is_lean) in [(10_000_000, true), (100_000_000, false)] {
             let style = { schedule }.next_lap(20_000, stay, 0.0).unwrap();
             assert_eq!(style.only_refines, is_lean);
+        }
+    }
+
+    #[test]
+    fn an_opening_that_is_called_off_keeps_its_first_lap_and_the_lean_one() {
+        let mut schedule = Schedule::default();
+        for (stay, is_lean) in [(1_000_000, false), (100_000_000, true)] {
+            schedule.end_opening();
+            let style = schedule.next_lap(20_000, stay, 0.0).unwrap();
+            assert_eq!(style.only_refines, is_lean);
+            schedule.note(style, 20_000, [10, 100], true);
         }
     }
 

@@ -11,6 +11,10 @@ const EARLY_LAP_TRIES: u64 = 40;
 const KEPT_AGE: f32 = 50.0;
 /// Several workers could share the next lap over a tile with so many gates.
 const SHARED_TILE_GATES: i64 = 40_000;
+/// The first lap over so few gates is no longer than a lease, whose walks would blur the swaps for good.
+const QUICK_LAP_GATES: i64 = 2_000;
+/// On more qubits, a second opening lap over a part of a circuit gains less than the lean lap does with that time.
+const REOPENED_QUBITS: u32 = 256;
 /// A course of sweeps follows a lean lap that has removed one part in this many.
 const REROUTED_PART: i64 = 200;
 
@@ -34,7 +38,8 @@ enum Work {
 pub(super) struct Laps {
     current: Option<Current>,
     has_lapped: bool,
-    /// Whether none may begin before the lease is renewed.
+    qubits: u32,
+    /// Whether none but a quick first one may begin before the lease is renewed.
     is_put_off: bool,
     /// Whether the current lap began straight after another, and no lease has been renewed since.
     /// The worker is then free to go, or one tile would hold it from lap to lap.
@@ -45,6 +50,13 @@ pub(super) struct Laps {
 }
 
 impl Laps {
+    pub fn on(qubits: u32) -> Self {
+        Self {
+            qubits,
+            ..Self::default()
+        }
+    }
+
     pub fn claims_stay(&self) -> bool {
         self.current.is_some() && !self.is_unclaimed
     }
@@ -65,7 +77,13 @@ impl TileSearch {
         }
     }
 
-    /// Begins no lap until the lease is [renewed](Self::renew), because other circuits wait for the worker.
+    /// Whether the worker should ask for a lease now, even within a first pass: a crowd may share the lap that
+    /// has just begun, and what this worker does of it would then be lost.
+    pub fn offers_lap(&self) -> bool {
+        (self.laps.as_ref()).is_some_and(|it| it.current.is_some() && it.is_unclaimed)
+    }
+
+    /// Begins no long lap until the lease is [renewed](Self::renew), because other circuits wait for the worker.
     pub fn forgo_laps(&mut self) {
         if let Some(laps) = &mut self.laps {
             laps.is_put_off = true;
@@ -79,21 +97,25 @@ impl Run<'_, '_> {
         let Some(mut current) = self.tile.laps.as_mut()?.current.take() else {
             return self.begin_lap();
         };
+        let nominal_stay = self.tile.pace.nominal_stay();
         let (draft, searcher, meter) = (&mut self.tile.draft, &mut *self.searcher, &mut self.meter);
         let goes_on = match &mut current.work {
-            Work::Lap(lap) => lap.advance(draft, searcher, meter).or_else(|| {
-                // Other tiles have more to gain from their first pass and their periods than from sweeps.
-                let gain = current.cnots - draft.cost.two_qubit;
-                let Style {
-                    only_refines,
-                    is_foreign,
-                    ..
-                } = current.style;
-                let is_due = only_refines && !is_foreign && gain * REROUTED_PART > current.cnots;
-                current.work =
-                    Work::Course(is_due.then(|| Course::sweeping(draft, searcher))??.into());
-                Some(())
-            }),
+            Work::Lap(lap) => lap
+                .advance(draft, nominal_stay, searcher, meter)
+                .or_else(|| {
+                    // Other tiles have more to gain from their first pass and their periods than from sweeps.
+                    let gain = current.cnots - draft.cost.two_qubit;
+                    let Style {
+                        only_refines,
+                        is_foreign,
+                        ..
+                    } = current.style;
+                    let is_due =
+                        only_refines && !is_foreign && gain * REROUTED_PART > current.cnots;
+                    current.work =
+                        Work::Course(is_due.then(|| Course::sweeping(draft, searcher))??.into());
+                    Some(())
+                }),
             Work::Course(course) => course.advance(draft, searcher, meter),
         };
         let (laps, gain) = (
@@ -129,7 +151,8 @@ impl Run<'_, '_> {
             is_whole,
             ..
         } = self.tile;
-        let (laps, age) = (laps.as_mut().filter(|it| !it.is_put_off)?, effort.age());
+        let is_quick = effort.routing.is_first() && draft.cost.gates <= QUICK_LAP_GATES;
+        let laps = laps.as_mut().filter(|it| !it.is_put_off || is_quick)?;
         // The first pass aligns swaps and shortens words, so that a region holds more.
         let is_ready =
             draft.routing.is_aligned || self.tile.has_had_first_pass || !effort.routing.is_first();
@@ -138,7 +161,10 @@ impl Run<'_, '_> {
         draft.routing.awaits_lap = !is_ready && has_time;
         (is_ready && !draft.is_engaged && (*is_whole || !laps.has_lapped)).then_some(())?;
         effort.routing.is_in_use = true;
-        let mut schedule = effort.routing;
+        let (mut schedule, age) = (effort.routing, effort.age());
+        if !*is_whole && laps.qubits > REOPENED_QUBITS {
+            schedule.end_opening();
+        }
         let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
         let is_kept = laps.ended_at.is_none_or(|then| age > then + KEPT_AGE);
         let is_large = draft.cost.gates >= SHARED_TILE_GATES;
@@ -158,7 +184,9 @@ impl Run<'_, '_> {
             cnots: draft.cost.two_qubit,
             work,
         });
-        laps.is_unclaimed = laps.has_lapped;
+        // A first pass is left only for a crowd. Where no lap has paid, it may yet find periods.
+        let may_leave = self.tile.has_had_first_pass || is_large && !style.is_foreign;
+        laps.is_unclaimed = laps.has_lapped && may_leave;
         Some(())
     }
 }

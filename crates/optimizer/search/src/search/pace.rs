@@ -33,6 +33,11 @@ impl Default for Pace {
 }
 
 impl Pace {
+    /// The stay as it was last given, which falls only with the clock.
+    pub fn nominal_stay(&self) -> u64 {
+        self.stay
+    }
+
     /// The tries that there is time for in a nominal `stay`.
     pub fn tries_in(&mut self, stay: u64) -> u64 {
         let tries = std::mem::take(&mut self.tries);

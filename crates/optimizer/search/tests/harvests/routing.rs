@@ -323,13 +323,14 @@ fn a_coupling_of_all_pairs_is_searched_as_none() {
 
 #[test]
 fn a_brief_turn_has_its_first_pass_and_is_routed_only_once_renewed() {
-    let (input, coupling) = routed(&random(6, 100, 1), 2);
+    let (input, coupling) = routed(&layers(12, 30, 1), 3);
     let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
     let mut searcher = Searcher::new(memory(), 1);
     let mut search = judge.open(&mut searcher);
     search.allow_stay(1_000_000);
     search.forgo_laps();
-    let first = search.run(&mut searcher, tries(50_000));
+    search.forgo_treks();
+    let first = search.run(&mut searcher, tries(400_000));
     assert!(search.has_had_first_pass() && !first.stages.0.contains_key("routing"));
     judge.take(&first);
     search.renew();
@@ -337,6 +338,23 @@ fn a_brief_turn_has_its_first_pass_and_is_routed_only_once_renewed() {
     assert!(second.stages.0.contains_key("routing"));
     judge.take(&second);
     judge.assert_equal_to_input();
+}
+
+#[test]
+fn a_brief_turn_on_a_small_tile_has_one_lap_before_walks_blur_its_swaps() {
+    const STAY: u64 = 4_000_000;
+    let (input, coupling) = routed(&layers(12, 2, 1), 3);
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let (before, mut searcher) = (judge.cost().two_qubit, Searcher::new(memory(), 1));
+    let mut search = judge.open(&mut searcher);
+    search.set_whole(true);
+    search.allow_stay(STAY);
+    search.forgo_laps();
+    let harvest = search.run(&mut searcher, tries(STAY / 4));
+    judge.take(&harvest);
+    let (stages, lap) = (&harvest.stages.0, harvest.stages.0["routing"]);
+    assert!(4 * lap.gain > before && lap.tries < STAY / 6, "{stages:?}");
+    assert!(stages.contains_key("walks"), "{stages:?}");
 }
 
 #[test]
@@ -363,6 +381,51 @@ fn a_region_that_runs_late_takes_the_best_route_so_far() {
     };
     let [late, in_time] = [STAY / 4, STAY / 2].map(tries_to_route);
     assert!(4 * late < 3 * in_time, "{late} and {in_time} tries");
+}
+
+#[test]
+fn a_slow_machine_does_not_hurry_an_opening_lap_that_has_time() {
+    const STAY: u64 = 4_000_000;
+    let left = |slowness: u64| {
+        let (input, coupling) = routed(&layers(16, 2, 1), 4);
+        let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+        let mut searcher = Searcher::new(memory(), 1);
+        let (mut search, mut spent) = (judge.open(&mut searcher), 0);
+        loop {
+            search.allow_stay(STAY.saturating_sub(slowness * spent));
+            let harvest = search.run(&mut searcher, tries(2_000));
+            judge.take(&harvest);
+            spent += harvest.tries;
+            if harvest.stages.0.contains_key("walks") {
+                return judge.cost().two_qubit;
+            }
+        }
+    };
+    let [slow, quick] = [4, 1].map(left);
+    assert!(slow <= quick * 102 / 100, "{slow} against {quick}");
+}
+
+/// Whether the worker of a fresh, whole circuit is to ask for a lease once its second lap has begun.
+fn offers_second_lap((input, coupling): (Circuit, Coupling)) -> bool {
+    let stay = 300 * input.gates.len() as u64;
+    let judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.set_whole(true);
+    search.allow_stay(stay);
+    let mut has_routed = false;
+    while !search.has_had_first_pass() && !search.offers_lap() {
+        let stages = search.run(&mut searcher, tries(2_000)).stages.0;
+        has_routed |= stages.get("routing").is_some_and(|it| it.gain > 0);
+    }
+    assert!(has_routed && !(search.offers_lap() && search.is_engaged()));
+    search.offers_lap()
+}
+
+#[test]
+fn a_first_pass_is_left_between_laps_only_if_a_crowd_could_share_the_next() {
+    assert!(!offers_second_lap(routed(&layers(30, 3, 1), 6)));
+    assert!(offers_second_lap(routed(&layers(36, 100, 1), 6)));
 }
 
 /// Rounds of gadgets on random pairs, which commute, each with a layer of rotations that do not.

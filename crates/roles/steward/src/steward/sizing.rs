@@ -51,7 +51,7 @@ const TIDYING_LEASES: u64 = 4;
 /// and this part of the time left for one that nobody has.
 const FRESH_TILE_SHARE: f64 = 0.5;
 /// A tile that is routed anew must restore its permutation, which a smaller one gains too little for.
-const ROUTING_TILE_GATES: usize = 14_000;
+const ROUTING_TILE_GATES: usize = 28_000;
 /// Such tiles are asked for so much larger than an equal share, so that one for each worker covers the circuit.
 const ROUTING_SURPLUS: f64 = 1.25;
 /// Leases grow with the time that each worker has spent here, as walks do.

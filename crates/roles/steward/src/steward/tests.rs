@@ -115,7 +115,7 @@ fn a_circuit_is_not_exhausted_while_a_reported_diff_is_on_its_way() {
 
 #[test]
 fn the_tiles_of_a_lap_cover_the_circuit_and_nobody_shares_them() {
-    const GATES: usize = 90_000;
+    const GATES: usize = 150_000;
     let recipe = Recipe {
         family: Family::Routed,
         shape: Shape::Balanced,
