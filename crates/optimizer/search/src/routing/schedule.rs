@@ -98,9 +98,10 @@ impl Schedule {
         self.due_age == 0.0
     }
 
-    /// Calls off any opening lap after the first.
-    pub fn end_opening(&mut self) {
-        if self.is_opening() && self.last.is_some() {
+    /// Calls off any opening lap after the first, if on so many `gates` it would take more than its share of the `stay`.
+    pub fn end_dear_opening(&mut self, gates: i64, stay: u64) {
+        let is_dear = OPENING_SHARE * (stay as f32) < USUAL_TRIES * gates as f32;
+        if is_dear && self.is_opening() && self.last.is_some() {
             self.count_lap();
             self.end_phase();
         }
@@ -255,10 +256,16 @@ mod tests {
     }
 
     #[test]
-    fn an_opening_that_is_called_off_keeps_its_first_lap_and_the_lean_one() {
+    fn only_a_further_opening_lap_is_called_off_and_only_if_time_is_short() {
         let mut schedule = Schedule::default();
         for (stay, is_lean) in [(1_000_000, false), (100_000_000, true)] {
-            schedule.end_opening();
+            schedule.end_dear_opening(20_000, stay);
+            let mut ample = Schedule {
+                due_age: 0.0,
+                ..schedule
+            };
+            ample.end_dear_opening(20_000, 1_000_000_000);
+            assert!(ample.is_opening());
             let style = schedule.next_lap(20_000, stay, 0.0).unwrap();
             assert_eq!(style.only_refines, is_lean);
             schedule.note(style, 20_000, [10, 100], true);

@@ -13,7 +13,7 @@ const KEPT_AGE: f32 = 50.0;
 const SHARED_TILE_GATES: i64 = 40_000;
 /// The first lap over so few gates is no longer than a lease, whose walks would blur the swaps for good.
 const QUICK_LAP_GATES: i64 = 2_000;
-/// On more qubits, a second opening lap over a part of a circuit gains less than the lean lap does with that time.
+/// On more qubits and in a short job, a second opening lap over a part of a circuit gains less than the lean lap does with that time.
 const REOPENED_QUBITS: u32 = 256;
 /// A course of sweeps follows a lean lap that has removed one part in this many.
 const REROUTED_PART: i64 = 200;
@@ -163,7 +163,7 @@ impl Run<'_, '_> {
         effort.routing.is_in_use = true;
         let (mut schedule, age) = (effort.routing, effort.age());
         if !*is_whole && laps.qubits > REOPENED_QUBITS {
-            schedule.end_opening();
+            schedule.end_dear_opening(draft.cost.gates, draft.stay);
         }
         let style = schedule.next_lap(draft.cost.gates, draft.stay, age);
         let is_kept = laps.ended_at.is_none_or(|then| age > then + KEPT_AGE);
