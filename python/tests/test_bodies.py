@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from itertools import count
 from pathlib import Path
 
+import numpy as np
 import pytest
 from command_line import reported, run, write
 from programs import Run
@@ -88,18 +89,26 @@ class Author:
 
 
 def judge(
-    source: str, result: str, layout: dict[str, list[int]] | None, pairs: list[tuple[int, int]]
+    source: str,
+    result: str,
+    layout: dict[str, list[int]] | None,
+    pairs: list[tuple[int, int]],
+    zeros: Sequence[int] | None = None,
 ) -> None:
+    """With `zeros`, those qubits start in 0, and each reset leaves a 0."""
     start, end = (layout["initial"], layout["final"]) if layout else [[*range(QUBITS)]] * 2
-    state = random_statevector(2**QUBITS, seed=1)
+    state, resets = random_statevector(2**QUBITS, seed=1), zeros is not None
+    for qubit in zeros or ():
+        state = state.evolve(np.diag([1, 0]), [qubit])
+        state /= np.linalg.norm(state.data)
 
     def on(sites: list[int], state: Statevector) -> Statevector:
         axes = [QUBITS - 1 - sites.index(site) for site in reversed(range(QUBITS))]
         return Statevector(state.data.reshape([2] * QUBITS).transpose(axes).reshape(-1))
 
     for branch in range(3):
-        before = Run(source, state, branch)
-        after = Run(result, on(start, state), branch)
+        before = Run(source, state, branch, resets=resets)
+        after = Run(result, on(start, state), branch, resets=resets)
         assert after.state.equiv(on(end, before.state))
         for name, a, b in after.pairs if pairs else ():
             assert (a, b) in pairs or (name in ("cz", "rzz") and (b, a) in pairs)

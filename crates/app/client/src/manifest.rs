@@ -8,15 +8,18 @@
 //! layout = "free"
 //! max_depth = 1.2
 //! zero = "anc,resets"
+//! keep_gates = "ccx,ccz"
 //! ```
 
+use std::fmt::Display;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use regraft_owner::{CouplingChoice, LayoutChoice, MaxDepth, Recipe, Syndromes};
-use regraft_qasm::ZeroList;
+use regraft_qasm::{KeptGates, ZeroList};
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::collections::HashMap;
 use serde::Deserialize;
@@ -45,6 +48,7 @@ pub struct Overrides {
     pub layout: Option<LayoutChoice>,
     /// Its qubits that are 0.
     pub zero: Option<ZeroList>,
+    kept_gates: Option<KeptGates>,
     syndromes: Option<Syndromes>,
     max_depth: Option<MaxDepth>,
 }
@@ -57,6 +61,7 @@ impl Overrides {
             coupling: self.coupling.or(outer.coupling),
             layout: self.layout.or(outer.layout),
             zero: self.zero.or(outer.zero),
+            kept_gates: self.kept_gates.or(outer.kept_gates),
             syndromes: self.syndromes.or(outer.syndromes),
             max_depth: self.max_depth.or(outer.max_depth),
         }
@@ -68,6 +73,7 @@ impl Overrides {
             coupling: self.coupling.unwrap_or(recipe.coupling),
             layout: self.layout.unwrap_or(recipe.layout),
             zero: self.zero.unwrap_or(recipe.zero),
+            kept_gates: self.kept_gates.unwrap_or(recipe.kept_gates),
             syndromes: self.syndromes.unwrap_or(recipe.syndromes),
             max_depth: self.max_depth.unwrap_or(recipe.max_depth),
             ..recipe
@@ -104,27 +110,29 @@ struct WrittenEntry {
     syndromes: Option<Syndromes>,
     #[serde(alias = "max-depth")]
     max_depth: Option<WrittenDepth>,
-    zero: Option<WrittenZeros>,
+    zero: Option<WrittenList<ZeroList>>,
+    #[serde(alias = "keep-gates")]
+    keep_gates: Option<WrittenList<KeptGates>>,
 }
 
-/// A list as `--zero` takes it, one qubit, or an array of those. An empty one assumes nothing.
+/// A list as its option takes it, one number, or an array of those. An empty one lists nothing.
 #[derive(Deserialize)]
-#[serde(try_from = "Value")]
-struct WrittenZeros(ZeroList);
+#[serde(try_from = "Value", bound = "T: FromStr<Err: Display> + Default")]
+struct WrittenList<T>(T);
 
-impl TryFrom<Value> for WrittenZeros {
+impl<T: FromStr<Err: Display> + Default> TryFrom<Value> for WrittenList<T> {
     type Error = String;
 
     fn try_from(value: Value) -> Result<Self, Self::Error> {
         let word = |item: &Value| match item {
             Value::String(text) => Ok(text.clone()),
-            Value::Integer(qubit) => Ok(qubit.to_string()),
-            _ => Err(r#"expected a list of qubits, such as "17-83,resets""#.to_owned()),
+            Value::Integer(number) => Ok(number.to_string()),
+            _ => Err("expected a list, with commas in one string or as an array".to_owned()),
         };
         let items = (value.as_array()).map_or(std::slice::from_ref(&value), Vec::as_slice);
         let words: Vec<_> = items.iter().map(word).collect::<Result<_, _>>()?;
         match &*words.join(",") {
-            "" => Ok(Self(ZeroList::default())),
+            "" => Ok(Self(T::default())),
             list => list.parse().map(Self).map_err(|it| format!("{it}")),
         }
     }
@@ -161,6 +169,7 @@ pub fn parse(bytes: &[u8]) -> anyhow::Result<Vec<Entry>> {
             overrides: Overrides {
                 layout: it.layout,
                 zero: it.zero.map(|it| it.0),
+                kept_gates: it.keep_gates.map(|it| it.0),
                 syndromes: it.syndromes,
                 max_depth: it.max_depth.map(|it| it.0),
                 ..Overrides::default()

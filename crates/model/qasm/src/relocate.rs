@@ -46,6 +46,10 @@ fn immovable(text: &str) -> Immovable {
     Immovable::Statement(beginning(text))
 }
 
+fn unwritable(cause: &dyn ToString) -> Immovable {
+    Immovable::Unwritable(cause.to_string())
+}
+
 /// A file on its way onto other qubits.
 pub struct Relocation<'a> {
     old: &'a Frame,
@@ -256,7 +260,7 @@ impl<'a> Relocation<'a> {
         self.end_on(site_of);
         let (wires, mut text) = (self.frame.qubits().max(1), Vec::new());
         write_qasm(&self.frame, &Circuit { wires, gates }, gate_set, &mut text)
-            .map_err(|it| Immovable::Unwritable(it.to_string()))?;
+            .map_err(|it| unwritable(&it))?;
         Ok(text)
     }
 
@@ -267,34 +271,54 @@ impl<'a> Relocation<'a> {
         }
     }
 
-    /// The file that has these `gates`, and whose qubits end on `site_of`.
-    pub fn finish(
+    /// The file that has these `gates`, and whose qubits end on `site_of`, if `confirm` accepts it.
+    pub fn finish<E: From<Immovable>>(
         mut self,
         gates: Vec<Gate>,
         site_of: &[u32],
         gate_set: &Basis,
-    ) -> Result<Program, Immovable> {
-        let unwritable = |cause: &dyn ToString| Immovable::Unwritable(cause.to_string());
+        confirm: impl Fn(&Program) -> Result<(), E>,
+    ) -> Result<Program, E> {
         self.end_on(site_of);
         let acted_on = gates.iter().filter(|it| it.op.kind.is_gate());
         let mut acted_on =
             (acted_on.flat_map(Gate::wires).copied()).chain(self.frame.busy_qubits());
         if acted_on.any(|site| site >= self.width) {
-            return Err(unwritable(&"it acts on a qubit that is left out"));
+            return Err(unwritable(&"it acts on a qubit that is left out").into());
         }
         drop(acted_on);
-        let (wires, mut text) = (self.frame.qubits().max(1), Vec::new());
+        let wires = self.frame.qubits().max(1);
         let circuit = Circuit { wires, gates };
-        write_qasm(&self.frame, &circuit, gate_set, &mut text).map_err(|it| unwritable(&it))?;
-        let (mut read, _) =
-            read_qasm_as_in(&text, gate_set, Era::Third).map_err(|it| unwritable(&it))?;
-        let [ours, theirs] =
-            [&circuit, &read.circuit].map(|it| it.gates.iter().filter(|it| it.op.kind.is_gate()));
-        let declarations = [&self.frame, &read.frame].map(|it| &it.texts.declarations);
-        if !ours.eq(theirs) || !declare_alike(declarations[0], declarations[1]) {
-            return Err(unwritable(&"it reads back as another circuit"));
+        let confirmed = |frame: &Frame| {
+            let read = read_back(frame, &circuit, gate_set)?;
+            confirm(&read).map(|()| read)
+        };
+        // Writing joins the resets of a whole register, which may reorder the list. Proofs number gates by
+        // the joined list wherever that is accepted.
+        match confirmed(&self.frame) {
+            Err(_) if !self.frame.manner.split.resets.is_empty() => {
+                let resets = std::mem::take(&mut self.frame.manner.split.resets);
+                let mut read = confirmed(&self.frame)?;
+                read.frame.manner.split.resets = resets;
+                Ok(read)
+            }
+            outcome => outcome,
         }
-        read.frame.written = self.frame.written;
-        Ok(read)
     }
+}
+
+/// What the text of `circuit` in its `frame` reads as, if that has the same gates in the same order.
+fn read_back(frame: &Frame, circuit: &Circuit, gate_set: &Basis) -> Result<Program, Immovable> {
+    let mut text = Vec::new();
+    write_qasm(frame, circuit, gate_set, &mut text).map_err(|it| unwritable(&it))?;
+    let (mut read, _) =
+        read_qasm_as_in(&text, gate_set, Era::Third).map_err(|it| unwritable(&it))?;
+    let [ours, theirs] =
+        [circuit, &read.circuit].map(|it| it.gates.iter().filter(|it| it.op.kind.is_gate()));
+    let declarations = [frame, &read.frame].map(|it| &it.texts.declarations);
+    if !ours.eq(theirs) || !declare_alike(declarations[0], declarations[1]) {
+        return Err(unwritable(&"it reads back as another circuit"));
+    }
+    read.frame.written = frame.written;
+    Ok(read)
 }

@@ -33,6 +33,31 @@ fn toffoli_gates_stay_whole_while_the_gates_around_them_go() {
 }
 
 #[test]
+fn a_manifest_gives_each_file_its_own_list() {
+    let desk = Desk::new();
+    let entry = |name, list| format!("[[input]]\npath = \"{name}.qasm\"\nkeep_gates = {list}\n");
+    let lists = [("a", r#""ccx""#), ("b", r#"["ccx", "cswap"]"#), ("c", "[]")];
+    let manifest = lists.map(|(name, list)| entry(name, list)).concat();
+    desk.write("in/regraft.toml", &manifest);
+    for name in ["a", "b", "c", "d"] {
+        let text = [HEADER, STEP, "cswap q[3],q[0],q[1];"].concat();
+        desk.write(&format!("in/{name}.qasm"), &text);
+    }
+    desk.succeed("optimize in --out out --tries 20k --keep-gates cswap --rules h-x-rz-cx");
+    desk.succeed("verify in out");
+    let kept = ["a", "b", "c", "d"].map(|name| {
+        let result = desk.read(&format!("out/{name}.qasm"));
+        ["\nccx q[0]", "\ncswap q[3]"].map(|call| result.contains(call))
+    });
+    let expected = [[true, false], [true, true], [false, false], [false, true]];
+    assert_eq!(kept, expected);
+
+    desk.write("in/regraft.toml", &entry("a", r#"["ccx", "cx"]"#));
+    let said = stderr(&desk.run("optimize in --out out --tries 1k"));
+    assert!(said.contains("line 3: `cx` is no gate"), "{said}");
+}
+
+#[test]
 fn verify_refuses_a_result_with_another_toffoli_gate_or_another_list() {
     let desk = Desk::new();
     desk.write("a.qasm", &[HEADER, STEP].concat());

@@ -140,6 +140,21 @@ fn measurements_follow_their_qubits_in_their_order_and_no_gate_follows_them() {
 }
 
 #[test]
+fn a_whole_reset_follows_its_qubits_in_any_order_and_stays_whole() {
+    let star = "h q[0]; cx q[0],q[1]; cx q[0],q[2]; cx q[1],q[2]; cx q[0],q[3]; rx(0.3) q[1]; cx q[3],q[1];";
+    for (before, after) in [("", "c = measure q;"), ("reset q;", "x q[2];")] {
+        // Only a file with no include has its resets joined.
+        let text = format!("OPENQASM 3.0; qubit[4] q; bit[4] c; {before} {star} reset q; {after}");
+        let desk = desk_with("");
+        desk.write("a.qasm", &text);
+        desk.write("map", "0 1\n1 2\n2 3\n");
+        let report = optimize(&desk, "--tries 20k --syndromes free", FREE);
+        assert_equal_through_the_layout(&desk, &report);
+        assert!(!desk.read("out/a.qasm").contains("reset q["));
+    }
+}
+
+#[test]
 fn without_a_map_a_result_ends_in_a_permutation_of_its_own_registers() {
     let desk = desk_with("h a[0]; swap a[0],b[1]; t b[1]; swap b[1],a[2]; measure a[2] -> c[0];");
     let report = optimize(&desk, "--tries 100k", "--layout free --coupling all");

@@ -114,9 +114,8 @@ impl<'a> Track<'a> {
 
     /// The file, whose qubits end on `site_of`.
     fn finish(self, site_of: &[u32], gate_set: &Basis) -> Result<Program, ProofError> {
-        let moved = self.file.finish(self.gates, site_of, gate_set)?;
-        self.audit.confirm(&moved)?;
-        Ok(moved)
+        let confirm = |moved: &Program| Ok(self.audit.confirm(moved)?);
+        self.file.finish(self.gates, site_of, gate_set, confirm)
     }
 
     /// The `cx` that is last on both `wires`.
