@@ -147,6 +147,13 @@ fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
         let fate = runtime.block_on(client.control().fate(group.field("job")));
         matches!(fate, Ok(regraft_control::Fate::Hidden(_)))
     });
+    // Until its next orders, it would take a purge for one that it has missed too.
+    let (id, _) = group.field("group").split_once('@').unwrap();
+    let (last, id) = ("node4".parse().unwrap(), id.parse().unwrap());
+    beside_the_hub("the last node hides the group", &|| {
+        let status = runtime.block_on(client.group_status(&last, id));
+        matches!(status, Err(regraft_node::Error::Hidden))
+    });
     assert!(group.folder("node4").exists());
     runtime.block_on(regraft_node::testing::purge_job(
         &client,
