@@ -9,6 +9,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The job, and the number that we chase](job-and-target.md)
 - [What we took from port diffs and from equality saturation](source-and-equality-saturation.md)
 - [One circuit on a thousand machines](thousand-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Public circuits against the release](public-circuits.md)
 - [What each release up to 0.3.0 changed](earlier-releases.md)
 - [Past runs, up to `b029919`](past-runs.md)

@@ -148,6 +148,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried gain was never reported to control](carried-gain-was-never-reported.md)
@@ -515,6 +516,7 @@ What the passes hand over and take back, which no proof covers.
 - [Qiskit results stalled `compose`, ended in phase gates, or lost their layout's registers](qiskit-results-that-qiskit-trips-on.md)
 - [The Qiskit pass refused a circuit that needs a qubit in no pair](qubit-in-no-pair-was-unusable.md)
 - [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
+- [The plugin took a swap for a gate that Qiskit rounds](swap-taken-for-a-rounded-gate.md)
 - [A target overrode a given map's directions](target-overrode-a-maps-directions.md)
 - [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
 - [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)
@@ -768,6 +770,7 @@ It raced, passed without running, or demanded what no promise gives.
 - [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
 - [The test of a paused client failed now and then](paused-client-test-hung-up.md)
 - [The test of rot failed now and then](rot-test-lost-its-cache.md)
+- [Simulated cores planned their work as real ones do](simulated-cores-planned-as-real-ones.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
 - [A test's node could not listen on its port](test-lost-its-port.md)
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
