@@ -128,11 +128,10 @@ Leases cover at most four fifths of a circuit, so a lap that takes most of the t
 | Generated, 100,000 gates | 18,446 | 18,564 | |
 
 In all of those but the worst, one worker did all laps. By reading, the holder of a fresh circuit asks for no lease until its first pass is through or half the time has gone, and laps come in the middle of that pass.
-If its lean lap has placed nothing by then, a crowd cuts the tile and that work is lost.
+If its lean lap has placed nothing by then, a crowd cuts the tile and that work is lost. [That has since been measured and fixed.](laps-that-were-lost.md)
 
 ## What is left
 
-- That holder should hand a large circuit to the crowd after the first lap, or else keep it to the end.
 - Opening laps overrun their tries. The first takes about 70 µs a gate however few it has, and a region shows nothing until it is through.
 - A wide tile could be swept early too, if the Clifford prover took a new route in instalments.
 - The beam, the annealer and the sweeps are as fast as they were.
