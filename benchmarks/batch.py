@@ -8,22 +8,32 @@ import argparse
 import json
 import subprocess
 import tempfile
+import time
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
 
 def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> dict[str, Any]:
-    def run(*words: str | Path) -> None:
+    def run(*words: str | Path) -> str:
         done = subprocess.run([args.program, *words], capture_output=True, text=True)
         assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
+        return done.stdout
 
     out, cluster = folder / "out", f"--cluster={folder}/cluster.toml"
     sizes = f"--nodes={args.nodes}", f"--threads={args.threads}"
     rules = [f"--rules={args.rules}"] if args.rules else []
     try:
         run("cluster", "up", *sizes, f"--dir={folder}")
-        run("optimize", args.batch, f"--time={seconds}s", f"--out={out}", cluster, *rules)
+        given = args.batch, f"--time={seconds}s", cluster, *rules
+        if args.stop_after is None:
+            run("optimize", *given, f"--out={out}")
+        else:
+            stop_at = time.monotonic() + args.stop_after
+            job = run("submit", *given).strip()
+            time.sleep(max(0, stop_at - time.monotonic()))
+            run("stop", job, cluster)
+            run("fetch", job, f"--out={out}", cluster)
     finally:
         run("cluster", "down", f"--dir={folder}")
     run("verify", args.batch, out, *rules)
@@ -50,6 +60,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--threads", type=int, default=4, help="of each node")
     parser.add_argument("--seconds", type=float, nargs="+", default=[22], help="of each job")
+    parser.add_argument("--stop-after", type=float, help="stop each job after so many seconds")
     parser.add_argument("--rules", type=Path, help="a library in place of the built-in one")
     args = parser.parse_args()
     for seconds in args.seconds:
