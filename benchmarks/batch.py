@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -36,7 +37,15 @@ def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> dict[str
             run("fetch", job, f"--out={out}", cluster)
     finally:
         run("cluster", "down", f"--dir={folder}")
-    run("verify", args.batch, out, *rules)
+
+    def verify(circuit: Path) -> None:
+        """File by file, which earlier releases can do too."""
+        result = out / circuit.name
+        run("verify", circuit, result, result.with_suffix(".proof"), *rules, *pairs)
+
+    pairs = [] if args.any_pairs else ["--coupling=auto"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(verify, args.batch.glob("*.qasm")))
     return dict(json.loads((out / "report.json").read_text()))
 
 
@@ -61,6 +70,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=4, help="of each node")
     parser.add_argument("--seconds", type=float, nargs="+", default=[22], help="of each job")
     parser.add_argument("--stop-after", type=float, help="stop each job after so many seconds")
+    parser.add_argument("--any-pairs", action="store_true", help="let routed results leave theirs")
     parser.add_argument("--rules", type=Path, help="a library in place of the built-in one")
     args = parser.parse_args()
     for seconds in args.seconds:
