@@ -92,6 +92,7 @@ impl TileRun {
             has_had_first_pass: self.search.has_had_first_pass(),
             has_given_way: self.search.has_given_way(),
             is_engaged: self.search.is_engaged(),
+            offers_lap: self.search.offers_lap(),
             has_raced: self.search.take_has_raced(),
             two_qubit: (self.cost - self.search.withheld()).two_qubit,
             is_clear: self.circuit.is_clear(worker),
@@ -125,8 +126,8 @@ impl TileRun {
         };
         let stay = self.stay_end.saturating_duration_since(now);
         let stay_ms = (stay.as_millis() as f64 * self.core_share).ceil();
-        self.search
-            .allow_stay((stay_ms as u64).saturating_mul(TRIES_PER_MS));
+        let known = cpu::tries_in(Duration::from_millis(stay_ms as u64));
+        (self.search).allow_stay(known.unwrap_or((stay_ms as u64).saturating_mul(TRIES_PER_MS)));
         let grace = MAX_GRACE.min(GRACE_LEASES * self.lease);
         let age = Duration::from_millis(self.circuit.job.now_ms());
         let stretch = stretch(left, age).min(time);

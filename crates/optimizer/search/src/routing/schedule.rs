@@ -98,6 +98,15 @@ impl Schedule {
         self.due_age == 0.0
     }
 
+    /// Calls off any opening lap after the first, if on so many `gates` it would take more than its share of the `stay`.
+    pub fn end_dear_opening(&mut self, gates: i64, stay: u64) {
+        let is_dear = OPENING_SHARE * (stay as f32) < USUAL_TRIES * gates as f32;
+        if is_dear && self.is_opening() && self.last.is_some() {
+            self.count_lap();
+            self.end_phase();
+        }
+    }
+
     /// The lap that is due, if there is one and time for it, on a tile of so many `gates` that may
     /// have `stay` more tries. Walks have had `age` for each gate.
     pub fn next_lap(&mut self, gates: i64, stay: u64, age: f32) -> Option<Style> {
@@ -243,6 +252,23 @@ mod tests {
         for (stay, is_lean) in [(10_000_000, true), (100_000_000, false)] {
             let style = { schedule }.next_lap(20_000, stay, 0.0).unwrap();
             assert_eq!(style.only_refines, is_lean);
+        }
+    }
+
+    #[test]
+    fn only_a_further_opening_lap_is_called_off_and_only_if_time_is_short() {
+        let mut schedule = Schedule::default();
+        for (stay, is_lean) in [(1_000_000, false), (100_000_000, true)] {
+            schedule.end_dear_opening(20_000, stay);
+            let mut ample = Schedule {
+                due_age: 0.0,
+                ..schedule
+            };
+            ample.end_dear_opening(20_000, 1_000_000_000);
+            assert!(ample.is_opening());
+            let style = schedule.next_lap(20_000, stay, 0.0).unwrap();
+            assert_eq!(style.only_refines, is_lean);
+            schedule.note(style, 20_000, [10, 100], true);
         }
     }
 
