@@ -118,6 +118,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Ladders of parities](ladders.md)
 - [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
 - [The lean lap](lean-laps.md)
+- [Laps of routing that were lost](laps-that-were-lost.md)
 
 ## Extraction
 

@@ -235,6 +235,8 @@ An edit, a move or a first start left two ideas of who is a member.
 
 Something began before what it needed was there, or ended before its last step.
 
+- [A brief turn blurred a routed circuit's swaps](brief-turn-blurred-swaps.md)
+- [A crowd cut a tile in the middle of its lap](crowd-recut-a-lap.md)
 - [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
 - [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
 - [A result was final before its extractor's review](end-without-review.md)
@@ -317,6 +319,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
+- [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
 - [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
 - [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
@@ -352,6 +355,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [On a busy machine a short run gave up before it began](starved-start-gave-up.md)
 - [A job ends stale after a partition in its first pass](steward-stalls-before-the-end.md)
 - [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
+- [A worker went from trek to trek, and never left a circuit](treks-outstayed-a-lease.md)
 - [A node that started without control waited for it twice](two-waits-for-control.md)
 - [A large unchanged result overran `--time`](unchanged-result-overran.md)
 - [Rewrites that no input could use took a run's time and memory](unused-rewrites-took-the-time.md)
@@ -484,6 +488,7 @@ Scopes, definitions and names that clash.
 - [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
 - [`--zero` took a subroutine for the standard gate of its name](subroutine-taken-for-a-diagonal-gate.md)
+- [A reset of a whole register refused a free layout](whole-reset-refused-a-layout.md)
 
 ### Qiskit or pytket did something else
 
