@@ -64,6 +64,8 @@ pub enum Ask {
     /// Answered by [`Answer::Done`], by any replica. The search is over and its steward is silent, so this one is
     /// to weigh the saved diffs as well, with no term of its own.
     Weigh,
+    /// Passed on as [`Ask::Tally`] to the replica in this seat, which the asker cannot reach. Any replica does so.
+    TallyAt(u8),
 }
 
 /// How far extraction has come with a group's diffs, as one replica knows it.

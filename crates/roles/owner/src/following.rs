@@ -30,7 +30,7 @@ use crate::account::Account;
 use crate::blocking::{in_background, side_by_side, work_on};
 use crate::capacity::{Capacity, PageRoom};
 use crate::checked::CheckedCircuit;
-use crate::counters::counters;
+use crate::counters::{Unreached, counters};
 use crate::line::{Line, Region};
 
 /// How many pages are fetched ahead of the one that the follower is taking.
@@ -476,6 +476,16 @@ impl Following {
     /// Takes the latest counts of `regions` into the account, as far as that can be done in `time`.
     /// Returns each one's tallies.
     pub(crate) async fn count(&self, regions: &[Arc<Region>], time: Duration) -> Vec<Vec<Tally>> {
+        self.count_with(regions, time, Unreached::LeaveOut).await
+    }
+
+    /// The same, with this choice for the replicas that are `unreached`.
+    pub(crate) async fn count_with(
+        &self,
+        regions: &[Arc<Region>],
+        time: Duration,
+        unreached: Unreached,
+    ) -> Vec<Vec<Tally>> {
         let until = tokio::time::Instant::now() + time;
         let count = |region: &Arc<Region>| {
             let (
@@ -493,7 +503,9 @@ impl Following {
                 let Some(spec) = region.spec.get() else {
                     return Vec::new();
                 };
-                let counts = capacity.ask(counters(&client, spec, until)).await;
+                let counts = capacity
+                    .ask(counters(&client, spec, until, unreached))
+                    .await;
                 let tallies = counts.tallies.clone();
                 work_on(checked.size(), || account.lock().add(&region, counts));
                 tallies

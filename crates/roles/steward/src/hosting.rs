@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use regraft_job::cpu::SearchClocks;
+use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
 use regraft_node::{Client, GroupHandle, Reading};
 use regraft_runtime::collections::HashMap;
@@ -133,10 +134,19 @@ impl Stewards {
             }
             (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
             (Ok(Ask::Unreached), _) => Answer::Unreached(self.resources.client.unreached()),
+            (Ok(Ask::TallyAt(seat)), Some(mailbox)) => (self.tally_at(&mailbox.group, seat).await)
+                .unwrap_or_else(|| Answer::Elsewhere(mailbox.notices.lock().term)),
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
             _ => Answer::Elsewhere(Term::default()),
         };
         answer.to_bytes()
+    }
+
+    async fn tally_at(&self, group: &GroupHandle, seat: u8) -> Option<Answer> {
+        let node = group.spec().replicas.get(usize::from(seat))?.clone();
+        let client = &self.resources.client;
+        let tally = ask_node(client, &node, group.id(), &Ask::Tally).await;
+        tally.ok()
     }
 
     async fn service_share(&self) -> f32 {
@@ -207,7 +217,7 @@ impl Mailbox {
                 Answer::Done
             }
             Ask::Weighing => self.weighing().map_or_else(elsewhere, Answer::Weighing),
-            Ask::Echo | Ask::Vitals | Ask::Unreached => elsewhere(),
+            Ask::Echo | Ask::Vitals | Ask::Unreached | Ask::TallyAt(_) => elsewhere(),
         };
         answer.to_bytes()
     }

@@ -8,6 +8,7 @@ use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
 use super::Owner;
+use crate::counters::Unreached;
 use crate::following::COUNTS_PATIENCE;
 
 /// A look asks every region's replicas, so it comes after this part of the job's time so far, within these bounds.
@@ -54,7 +55,9 @@ impl Owner {
             let gap = Duration::from_millis(self.job_ms(Instant::now())) / LOOK_PART;
             sleep(gap.clamp(LOOK_GAP.0, LOOK_GAP.1)).await;
             let line = checked.line();
-            let tallies = following.count(&line.regions, COUNTS_PATIENCE).await;
+            let tallies =
+                following.count_with(&line.regions, COUNTS_PATIENCE, Unreached::AskItsPeers);
+            let tallies = tallies.await;
             // Gain that is only yet to be saved or checked must not pass for none.
             let is_searched = |it: &Vec<Tally>| it.iter().any(|it| it.experience.is_some());
             if tallies.iter().all(is_searched) && following.look_at_all().await {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use regraft_client::remote::{self, CircuitState, JobState};
 use regraft_control::{Circuit, CircuitId, Command, Ending, Fence, Stall};
 use regraft_owner::Recipe;
+use regraft_report::StopReason;
 use regraft_runtime::random::{random, random_range};
 use regraft_runtime::time::Instant;
 use regraft_simulator::{Hardware, elapsed};
@@ -167,6 +168,30 @@ fn an_owner_that_reaches_control_but_not_its_files_or_its_region_is_replaced() {
                 Ok(())
             };
             outlast(&script, cut).await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn a_search_that_no_longer_pays_ends_though_its_owner_cannot_reach_its_steward() {
+    // On some seeds those are one node.
+    for seed in 1..=4 {
+        run(seed, 9, async |script| {
+            let recipe = Recipe {
+                min_gain: Some(1 << 40),
+                ..Recipe::default()
+            };
+            script.set_paused(&[script.nodes], true);
+            script.submit_by(recipe, 200.0).await?;
+            let circuit = script.until(|it| !it.regions.is_empty()).await;
+            let steward = script.replicas(circuit.regions[0]).await?[0];
+            script.cut(&[script.owner().await?], &[steward]);
+            script.set_paused(&[script.nodes], false);
+            let ended = timeout(seconds(60.0), script.until(|it| it.ending.is_some()));
+            assert!(ended.await.is_ok(), "the search goes on");
+            let result = script.fetch().await?.circuits.remove(0);
+            assert_eq!((result.stopped, result.stale), (StopReason::MinGain, false));
+            Ok(())
         });
     }
 }
