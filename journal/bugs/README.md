@@ -185,6 +185,7 @@ A node that answered could not save, search or reach its peers.
 - [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](followed-lagging-catalogue.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
+- [`--min-gain` never ended a circuit whose owner could not reach its steward](min-gain-needed-the-steward.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
 - [A node that sought a peer at its former address looked ready](outdated-address-looked-ready.md)
@@ -774,6 +775,7 @@ It raced, passed without running, or demanded what no promise gives.
 - [A test of kept libraries raced the scrub](library-test-raced-the-scrub.md)
 - [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
 - [The test of a paused client failed now and then](paused-client-test-hung-up.md)
+- [A test's purge outran the node that was to hear of it](purge-outran-the-node.md)
 - [The test of rot failed now and then](rot-test-lost-its-cache.md)
 - [Simulated cores planned their work as real ones do](simulated-cores-planned-as-real-ones.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
