@@ -148,6 +148,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried gain was never reported to control](carried-gain-was-never-reported.md)
@@ -184,6 +185,7 @@ A node that answered could not save, search or reach its peers.
 - [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](followed-lagging-catalogue.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
+- [`--min-gain` never ended a circuit whose owner could not reach its steward](min-gain-needed-the-steward.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
 - [A node that sought a peer at its former address looked ready](outdated-address-looked-ready.md)
@@ -234,6 +236,8 @@ An edit, a move or a first start left two ideas of who is a member.
 
 Something began before what it needed was there, or ended before its last step.
 
+- [A brief turn blurred a routed circuit's swaps](brief-turn-blurred-swaps.md)
+- [A crowd cut a tile in the middle of its lap](crowd-recut-a-lap.md)
 - [A closed group confirmed diffs that could never be chosen](diff-saved-after-closing.md)
 - [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
 - [A result was final before its extractor's review](end-without-review.md)
@@ -316,6 +320,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
+- [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
 - [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
 - [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
@@ -351,6 +356,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [On a busy machine a short run gave up before it began](starved-start-gave-up.md)
 - [A job ends stale after a partition in its first pass](steward-stalls-before-the-end.md)
 - [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
+- [A worker went from trek to trek, and never left a circuit](treks-outstayed-a-lease.md)
 - [A node that started without control waited for it twice](two-waits-for-control.md)
 - [A large unchanged result overran `--time`](unchanged-result-overran.md)
 - [Rewrites that no input could use took a run's time and memory](unused-rewrites-took-the-time.md)
@@ -483,6 +489,7 @@ Scopes, definitions and names that clash.
 - [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
 - [`--zero` took a subroutine for the standard gate of its name](subroutine-taken-for-a-diagonal-gate.md)
+- [A reset of a whole register refused a free layout](whole-reset-refused-a-layout.md)
 
 ### Qiskit or pytket did something else
 
@@ -515,6 +522,7 @@ What the passes hand over and take back, which no proof covers.
 - [Qiskit results stalled `compose`, ended in phase gates, or lost their layout's registers](qiskit-results-that-qiskit-trips-on.md)
 - [The Qiskit pass refused a circuit that needs a qubit in no pair](qubit-in-no-pair-was-unusable.md)
 - [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
+- [The plugin took a swap for a gate that Qiskit rounds](swap-taken-for-a-rounded-gate.md)
 - [A target overrode a given map's directions](target-overrode-a-maps-directions.md)
 - [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
 - [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)
@@ -767,7 +775,9 @@ It raced, passed without running, or demanded what no promise gives.
 - [A test of kept libraries raced the scrub](library-test-raced-the-scrub.md)
 - [The test of locks had a deadline in its set-up](lock-test-had-a-deadline.md)
 - [The test of a paused client failed now and then](paused-client-test-hung-up.md)
+- [A test's purge outran the node that was to hear of it](purge-outran-the-node.md)
 - [The test of rot failed now and then](rot-test-lost-its-cache.md)
+- [Simulated cores planned their work as real ones do](simulated-cores-planned-as-real-ones.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
 - [A test's node could not listen on its port](test-lost-its-port.md)
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
