@@ -8,25 +8,44 @@ import argparse
 import json
 import subprocess
 import tempfile
+import time
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 
 def optimize(args: argparse.Namespace, seconds: float, folder: Path) -> dict[str, Any]:
-    def run(*words: str | Path) -> None:
+    def run(*words: str | Path) -> str:
         done = subprocess.run([args.program, *words], capture_output=True, text=True)
         assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
+        return done.stdout
 
     out, cluster = folder / "out", f"--cluster={folder}/cluster.toml"
     sizes = f"--nodes={args.nodes}", f"--threads={args.threads}"
     rules = [f"--rules={args.rules}"] if args.rules else []
     try:
         run("cluster", "up", *sizes, f"--dir={folder}")
-        run("optimize", args.batch, f"--time={seconds}s", f"--out={out}", cluster, *rules)
+        given = args.batch, f"--time={seconds}s", cluster, *rules
+        if args.stop_after is None:
+            run("optimize", *given, f"--out={out}")
+        else:
+            stop_at = time.monotonic() + args.stop_after
+            job = run("submit", *given).strip()
+            time.sleep(max(0, stop_at - time.monotonic()))
+            run("stop", job, cluster)
+            run("fetch", job, f"--out={out}", cluster)
     finally:
         run("cluster", "down", f"--dir={folder}")
-    run("verify", args.batch, out, *rules)
+
+    def verify(circuit: Path) -> None:
+        """File by file, which earlier releases can do too."""
+        result = out / circuit.name
+        run("verify", circuit, result, result.with_suffix(".proof"), *rules, *pairs)
+
+    pairs = [] if args.any_pairs else ["--coupling=auto"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(verify, args.batch.glob("*.qasm")))
     return dict(json.loads((out / "report.json").read_text()))
 
 
@@ -50,6 +69,8 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--threads", type=int, default=4, help="of each node")
     parser.add_argument("--seconds", type=float, nargs="+", default=[22], help="of each job")
+    parser.add_argument("--stop-after", type=float, help="stop each job after so many seconds")
+    parser.add_argument("--any-pairs", action="store_true", help="let routed results leave theirs")
     parser.add_argument("--rules", type=Path, help="a library in place of the built-in one")
     args = parser.parse_args()
     for seconds in args.seconds:
