@@ -135,12 +135,41 @@ We had expected all owners on the storing nodes. But a node with `search=no` cou
 
 ## Twenty machines
 
-Twenty machines of one core stored and searched, with `--time 20m` and no fault, at `d5d6f61e`. All 300 results were final by 1,199 s and valid. **They have 6,662,989 gates, which misses 6,628,089 by 0.5%.**
-Search had 67.5% of the cores, replicas, stewards and owners 12.1%, calls and tunnels 13.9%, and the hosts 5.1%. 73 results were marked `incomplete`.
+Twenty machines of one core stored and searched, with `--time 20m` and no fault. All 300 results of both runs were final, on time and valid.
+**The later build reaches 6,628,089 by 154 gates, which is a tie.** That is 0.002%, in one run. It also had other machines than the first, so not all of the change is the build's.
+
+| | `d5d6f61e` | `c2342fc8` |
+|---|--:|--:|
+| Left | 6,662,989 | 6,627,935 |
+| A circuit's first checked gain: half; 90%; the last | 156; 185; 248 s | 81; 112; 205 s |
+| A circuit is final, likewise | 1,191; 1,196; 1,199 s | 1,190; 1,191; 1,192 s |
+| A save: typical; the slowest 1% | 26; 973 ms | 27; 528 ms |
+| Search | 67.5% | 69.7% |
+| Replicas, stewards and owners | 12.1% | 10.8% |
+| Calls, tunnels and kernel | 13.9% | 13.9% |
+| Waiting for the host | 5.1% | 4.6% |
+| Saved gain that was redone or undone | 0.2% | 0.1% |
+| Marked `incomplete` | 73 | 21 |
+| The largest node's memory | 3.0 GiB | 3.1 GiB |
+
+The first run's last ten results were all on one machine, which was busy to the end. Its replicas had up to half of its one core, while other circuits closed.
 
 ## What stands in the way
 
-Machines are busy, and not waiting. But twenty machines left only 0.7% more than 400 did in two minutes, with 19,000 core-seconds of work. On 463 cores that is 41 s, so by this stricter limit two minutes are 2.8 times too long.
+The machines are busy, and the jobs are within twice the limit for the work that they do. But **400 machines do twice the work that the count needs.** Twenty left only 0.2% more, with 19,200 core-seconds.
+On 463 cores that is 41 s, so by this stricter limit the job of two minutes takes 2.8 times too long. Both columns are of `c2342fc8`.
+
+| Left; seconds of search | 20 machines, 20 minutes | 400 machines, 2 minutes |
+|---|--:|--:|
+| The whole batch | 6,627,935; 16,500 | 6,613,808; 39,700 |
+| The mixed circuit of two million gates | 450,750; 817 | 452,673; 2,528 |
+| The routed circuit of one million | 228,970; 1,210 | 251,046; 1,995 |
+
+- **A crowd on one large circuit gains less than a few workers with more time.** The routed one alone leaves 22,000 more, after more search. Redone gain is 4.1% against 0.1%, so it explains only a part.
+  Our guess is that too few passes can follow one another in two minutes, and that tiles are smaller. That was not measured.
+- **The start.** A tenth of the workers save nothing for 15 s, and the storing nodes are at their busiest then. In a profile of one, the checker was the largest function, with a fifth of the busy time. Five replicas and the owner each check a diff.
+- **The end.** 141 circuits were final 8 to 16 s before the deadline, and the others about 4 s before. The client then needs 27 s to fetch, on all of its cores.
+- **The search levels off.** The spot night searched 8.7 times as long as the short job, and left 2.7% fewer gates. So a faster cluster would change a night's count little. A better search would.
 
 ## No run on 1,000 machines
 
