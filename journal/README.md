@@ -229,6 +229,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 - [Testing the promises: a simulation and a model check, and why both](simulation-and-model.md)
 - [Checking the promises from outside](promise-check.md)
+- [The checks of 0.4.0](release-checks.md)
 - [A trial of spot machines and programs, where they meet](trial-of-spot-and-programs.md)
 - [Fuzzing the log, the framing and a job's records](fuzzing-jobs.md)
 - [The Slurm and systemd examples, tried](slurm-and-systemd.md)
