@@ -19,7 +19,7 @@ On `c2342fc8`, by the medians below. **None is met.**
 | More gates left when stopped after a tenth | 2% | 3.9%; routed 16%, chemistry 33% |
 | Time to leave fewer than `tzap -O3`, over its time, on the worst large circuit | 1 | Over 1; how far was not measured |
 
-A short job is held back by its largest circuits. In 22 s the mixed programs get 0.6 to 0.8 ms of search for each gate, where the mean is 1.2. Of the 2,300 gates between 32 cores for 22 s and three for 220, though, they hold only about 500.
+The largest circuits are starved in a short job, but they are not most of its loss. In 22 s the mixed programs get 0.6 to 0.8 ms of search for each gate, where the mean is 1.2. Of the 2,300 gates between 32 cores for 22 s and three for 220, they hold only about 500.
 QAOA and the routed circuits hold about 750 each.
 
 ## The batch of seed 43
