@@ -85,4 +85,4 @@ A leader now also hands over if its last proposal took a second and its node has
 That was too narrow. On the next paths a job was 17 s late, with a cut leader and a slow disk on another node. So a leader whose proposals are slow also hands over if it misses a voter whose heartbeats arrive. All 40 jobs are then within a second of their deadline.
 The job that was 3.9 s late had slow disks too, but its path is gone, so I cannot show that the cause was the same.
 
-With syncs of up to 4 s the handover can take over 15 s, which is the aim: a sync that is quick by chance clears the stall. Its test first had that limit and missed it on one seed of three, so it shows only that the leader hands over.
+With syncs of up to 4 s the handover can take over 15 s, which is the aim: a sync that is quick by chance clears the stall. Its test missed that limit on one seed of three, and for a while allowed 40 s. It has the 15 s again: on today's paths its seeds take 6.1, 8.9 and 9.6 s. The cause of the miss remains, so another path may fail it.

@@ -135,7 +135,7 @@ fn a_leader_that_needs_its_own_crawling_disk_for_a_majority_hands_over() {
             change(&script, leader, |it| it.longest_sync = seconds(4.0)).await;
             let began = Instant::now();
             while script.leader().await? == leader {
-                assert!(began.elapsed() < seconds(40.0), "the leader stays");
+                assert!(began.elapsed() < seconds(15.0), "the leader stays");
                 sleep(seconds(0.5)).await;
             }
             eprintln!("it has handed over after {:?}", began.elapsed());
