@@ -1,6 +1,6 @@
 # The checks of 0.4.0
 
-The tester was a model that wrote none of the product. **No result differed from its input, nothing saved was lost, and no circuit had two final results.** It found one bug, which is fixed, and one missing warning.
+The tester was a model that wrote none of the product. **No result differed from its input, nothing saved was lost, and no circuit had two final results.** It found two bugs of `--min-gain`, of which one is open, and one missing warning.
 
 The candidate was `c2342fc8`. The *earlier build* below is `252571bf`, tried at loads of 50 to 250 on 32 cores.
 
@@ -72,3 +72,20 @@ All 175 ran on the earlier build, and 139 exited with 0. Of the 36 others, 28 he
 | `old-job-goes-against-a-pair`, `carried-circuit-unsearched-exits-0` | The old release was not yet built, and a first job of 4 s failed under load. Both held unchanged later. |
 | `unclosed-job-hides-a-loss`, `loss-is-missed-just-after-a-start`, `group-lost-while-carrying-hangs` | **No verdict.** They need the catalogue, or the old client's steps. `regions-gone-back` and a copy of `carried-upload-never-moves` check much the same. |
 | `rewrites-file-outgrows-its-reader` | **No verdict.** The file did not fill up. |
+
+## After the last fixes
+
+These ran once on a release build of `69a6221b`, on 16 cores. The rest of `checks full` did not run again.
+
+Five of the six new scenarios held, `owner-cut-from-replicas` among them. **`leader-stalled` failed, and that is open.** It had held on both builds before, and was not run again.
+The leader also owned a circuit under `--min-gain`. A successor took that over after 7 s, and reported one more gain. For the next 100 s the circuit had no thread in `jobs`, saved nothing and did not end.
+One worker went on making tries after all other jobs had ended, and the other made none. The cause is unknown. A guess is that the successor had ended the search, and waited for a worker that was never told.
+
+168 of the scripts or their copies ran again, twelve at a time at a load of over 120, and 163 exited with 0. Three of the others are the known issues above.
+
+| Script | How |
+|---|---|
+| `optimize_over_latency` | At a load of 188, its job with no delay was 1.3 s late and stale, with exit code 1. A second run, on free cores, held. |
+| `fetch-ignores-inputs-with-a-free-layout` | No verdict, twice: its circuit kept its layout, where the earlier build had moved it. A copy of `fetch-ignores-inputs-of-placed-job` held. |
+
+Qiskit read and simulated the 55 distinct results of programs and small circuits in the candidate's six new records, with random outcomes of the resets. All equal their inputs.
