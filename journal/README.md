@@ -15,6 +15,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Past runs, up to `b029919`](past-runs.md)
 - [The runs of `e74ece1`](runs-of-e74ece1.md)
 - [The whole program against 0.2.0](against-0.2.0.md)
+- [The whole program against 0.3.0](against-0.3.0.md)
 - [The work towards 0.3.0, and why it is not in the tree](work-towards-0.3.0.md)
 - [How `bfebd4b7` and `296f3b10` became 0.4.0](union/README.md)
 - [A manual for users, and notes beside the code](manual.md)
