@@ -89,3 +89,29 @@ One worker went on making tries after all other jobs had ended, and the other ma
 | `fetch-ignores-inputs-with-a-free-layout` | No verdict, twice: its circuit kept its layout, where the earlier build had moved it. A copy of `fetch-ignores-inputs-of-placed-job` held. |
 
 Qiskit read and simulated the 55 distinct results of programs and small circuits in the candidate's six new records, with random outcomes of the resets. All equal their inputs.
+
+## 2,000 seeds of the whole cluster
+
+Seeds 1,000 to 2,999 ran twice on the product of `69a6221b`, by its author. The second run had two fixes to the simulation itself, and took five minutes of 32 idle cores.
+**1,999 passed**, with 836,496 saved diffs, 27,519 checked graphs and 29,189 final results.
+
+| Failed | How | Cause |
+|---|---|---|
+| 2646, in both runs | `optimize` ended with "--time ran out before the job began". | **The product, and open.** Bad links kept the job from starting for 9.6 s of its 17.6. A partition and a blackout followed, before the client had heard that it began. The error names `--time`, where it should name the cluster. The same words come from every step that is cut off by the deadline; which step it was is not known. |
+| 1708, in the first | The cluster never settled. | The simulation. A worker with notice was also chosen for removal, and left first. The operator then never tried, and the wait for it never ended. It now removes every node that is awaited. |
+| One more, in the first | The simulation panicked, and did not name the seed. | An ambush struck a holder that had gone for good since it answered. Such holders are now left out. |
+
+Both fixes change only runs that could not have passed. For the first, twelve other seeds kept their traces, and another model read it as no less strict. Nobody else has read the second.
+
+## Changed tests, read again
+
+| Test | What the reader found |
+|---|---|
+| [Open files](bugs/simulation-ran-out-of-files.md) | Looser than before: a run may now hold 500 files, and not 250. On under six cores it may pass without turns. No test covers the share of 280. |
+| A brief turn | The same assertions on a larger circuit, with 400,000 tries for the first pass in place of 50,000. A new test covers small tiles. |
+| `postponed` | It allows `wait` 25 s where the manual says 10, and would pass a circuit that is postponed too early. |
+
+## Installing
+
+These ran on `69a6221b`, by its author. The README's first command worked in a fresh clone, and CI runs its second in one.
+A wheel and a git URL each installed into a new environment. With the clone deleted, each ran the README's Qiskit pass and its five commands for a cluster. Of 484,861 two-qubit gates they left 216,610 and 217,753, and all 40 results were valid.

@@ -250,7 +250,9 @@ impl Nemesis {
             let backups = self.backups.entry(self.nodes[&node]).or_default();
             backups.push(world.disk_image(self.nodes[&node])?);
         }
-        let holders = self.shared.holders.take();
+        let mut holders = self.shared.holders.take();
+        // One may have gone for good since it answered.
+        holders.retain(|it| self.nodes.contains_key(it));
         if !holders.is_empty() && std::mem::take(&mut self.is_lurking) {
             self.ambush(world, holders)?;
         }

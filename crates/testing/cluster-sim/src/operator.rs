@@ -18,11 +18,9 @@ pub(crate) async fn run(shared: Rc<Shared>) -> Result<()> {
     loop {
         sleep(2 * RETRY).await;
         give_up_the_unheard(&shared, &client).await;
-        for (node, view) in shared
-            .nodes
-            .iter()
-            .filter(|(_, it)| it.borrow().fate == Fate::Leaving)
-        {
+        // A worker with notice may have left by itself since it was to be removed.
+        let is_awaited = |node: &NodeName| shared.waits.borrow().contains_key(node.as_str());
+        for (node, view) in shared.nodes.iter().filter(|it| is_awaited(it.0)) {
             match timeout(PATIENCE, remove(&client, node)).await {
                 Ok(Ok(())) => {
                     view.borrow_mut().fate = Fate::Gone;
