@@ -55,7 +55,7 @@ pub(crate) fn first_state(
     }
     let spares = add_jobs(&mut state, &disks, folders, absent)?;
     let starts = Earlier::Imported(disks.into_iter().flat_map(|it| it.starts).collect());
-    state.apply(Proposal::V1 {
+    state.apply(Proposal::V2 {
         now_ms: 0,
         commands: [starts, Earlier::Spares(spares)]
             .map(Command::Earlier)
@@ -93,7 +93,7 @@ pub(crate) fn add_jobs(
     let members = admit(state, holders.map(String::as_str).collect(), absent)?;
     for (now_ms, (id, job)) in (0..).zip(&jobs) {
         // IDs begin with a date, so this keeps the jobs' order.
-        state.apply(Proposal::V1 {
+        state.apply(Proposal::V2 {
             now_ms,
             commands: Vec::new(),
         });
@@ -169,7 +169,7 @@ fn admit<'a>(
     absent: impl Fn(&str) -> Profile,
 ) -> Result<BTreeMap<&'a str, NodeId>, String> {
     let apply = |state: &mut State, command| {
-        state.apply(Proposal::V1 {
+        state.apply(Proposal::V2 {
             now_ms: 0,
             commands: vec![command],
         })

@@ -1,4 +1,7 @@
 //! Applies the log. What a command does, and when it is refused, is part of the stored format.
+//!
+//! Each voter replays from a snapshot of its own, so an entry must do for ever what it first did. A rule that has
+//! changed asks [`State::follows_first_rules`], and keeps its old effect for an old entry.
 
 mod adoptions;
 mod circuits;
@@ -47,15 +50,24 @@ impl State {
     /// let settings = Settings { repair_after_ms: 60_000, allows_few_hosts: false };
     /// let mut state = State::new(settings, ClusterEpoch(7));
     /// let commands = vec![Command::Drain(NodeId(0), 1)];
-    /// assert_eq!(state.apply(Proposal::V1 { now_ms: 5, commands }), [Err(Refusal::NoSuchNode)]);
+    /// assert_eq!(state.apply(Proposal::V2 { now_ms: 5, commands }), [Err(Refusal::NoSuchNode)]);
     /// assert_eq!(state.now_ms(), 5);
     /// ```
     pub fn apply(&mut self, proposal: Proposal) -> Vec<Outcome> {
-        let Proposal::V1 { now_ms, commands } = proposal;
+        self.is_replaying_v1 = matches!(proposal, Proposal::V1 { .. });
+        let (now_ms, commands) = proposal.into_parts();
         let tables = &mut self.tables;
         tables.now_ms = tables.now_ms.max(now_ms);
         tables.version.proposals = tables.version.proposals.saturating_add(1);
-        commands.into_iter().map(|it| self.execute(it)).collect()
+        let outcomes = commands.into_iter().map(|it| self.execute(it)).collect();
+        self.is_replaying_v1 = false;
+        outcomes
+    }
+
+    /// Whether a [`Proposal::V1`] is being applied. That must do just what it did in 0.4.0, and so leave the
+    /// [additions](crate::tables::Additions) alone. It is false for every reader and for the planner.
+    pub fn follows_first_rules(&self) -> bool {
+        self.is_replaying_v1
     }
 
     fn execute(&mut self, command: Command) -> Outcome {

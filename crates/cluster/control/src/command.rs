@@ -15,8 +15,15 @@ use crate::node::{Condition, Profile};
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proposal {
-    /// Commands that are applied in order, each by itself.
+    /// An entry of 0.4.0. It is only ever replayed, and by the rules of that release.
     V1 {
+        /// As in [`Proposal::V2`].
+        now_ms: u64,
+        /// Likewise.
+        commands: Vec<Command>,
+    },
+    /// Commands that are applied in order, each by itself.
+    V2 {
         /// The cluster's time, as its leader has counted on from the last proposal. An earlier one
         /// than that changes nothing.
         now_ms: u64,
@@ -26,6 +33,14 @@ pub enum Proposal {
 }
 
 impl Wire for Proposal {}
+
+impl Proposal {
+    /// Its time and its commands.
+    pub fn into_parts(self) -> (u64, Vec<Command>) {
+        let (Self::V1 { now_ms, commands } | Self::V2 { now_ms, commands }) = self;
+        (now_ms, commands)
+    }
+}
 
 /// Shows that a command comes from a circuit's current owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,32 +12,42 @@ use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::index::{Change, Index};
 use crate::job::{Circuit, Job};
 use crate::node::Node;
-use crate::tables::{FORGOTTEN, Settings, Tables};
+use crate::tables::{Additions, FORGOTTEN, Settings, Tables};
 
 /// See the module. Two that began alike and have applied the same proposals are equal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     pub(crate) tables: Tables,
     pub(crate) index: Index,
+    /// Only ever set within [`State::apply`].
+    pub(crate) is_replaying_v1: bool,
 }
 
 /// A snapshot. A new format gets a new variant.
 #[derive(Serialize, Deserialize)]
 enum Snapshot<'a> {
     V1(Cow<'a, Tables>),
+    V2(Cow<'a, Tables>, Cow<'a, Additions>),
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        Snapshot::V1(Cow::Borrowed(&self.tables)).serialize(out)
+        let additions = Cow::Borrowed(&self.tables.additions);
+        Snapshot::V2(Cow::Borrowed(&self.tables), additions).serialize(out)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
-        let Snapshot::V1(tables) = Snapshot::deserialize(source)?;
+        let tables = match Snapshot::deserialize(source)? {
+            Snapshot::V1(tables) => tables.into_owned(),
+            Snapshot::V2(tables, additions) => Tables {
+                additions: additions.into_owned(),
+                ..tables.into_owned()
+            },
+        };
         match tables.are_consistent() {
-            true => Ok(Self::of(tables.into_owned())),
+            true => Ok(Self::of(tables)),
             false => Err(de::Error::custom("a snapshot contradicts itself")),
         }
     }
@@ -70,6 +80,7 @@ impl State {
             groups: BTreeMap::new(),
             jobs: BTreeMap::new(),
             earlier: Default::default(),
+            additions: Additions::default(),
         })
     }
 
@@ -77,6 +88,7 @@ impl State {
         Self {
             index: Index::of(&tables),
             tables,
+            is_replaying_v1: false,
         }
     }
 

@@ -54,7 +54,14 @@ pub(crate) struct Tables {
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,
     pub earlier: crate::earlier::Remains,
+    /// Stored after the rest, which is laid out as in 0.4.0.
+    #[serde(skip)]
+    pub additions: Additions,
 }
+
+/// What a snapshot of 0.4.0 lacks. Such a snapshot stands for the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Additions {}
 
 impl Tables {
     pub fn circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {

@@ -24,7 +24,7 @@ fn a_large_job_comes_in_parts_and_no_circuit_is_listed_before_its_groups() {
     let mut state = State::new(whole.settings(), ClusterEpoch(1));
     for part in parts {
         let (now_ms, commands) = (0, vec![part]);
-        let proposal = Proposal::V1 { now_ms, commands };
+        let proposal = Proposal::V2 { now_ms, commands };
         assert!(proposal.to_bytes().len() < 1 << 20);
         assert!(state.apply(proposal)[0].is_ok());
         let circuits = &state.jobs()[&job].circuits;

@@ -85,7 +85,7 @@ fn a_large_job_is_adopted_in_small_parts_and_never_seems_to_have_fewer_circuits(
     adoption.circuits = vec![adoption.circuits[0].clone(); 30_000];
     for command in adoption.clone().commands() {
         let (now_ms, commands) = (0, vec![command.clone()]);
-        assert!(Proposal::V1 { now_ms, commands }.to_bytes().len() < 300 << 10);
+        assert!(Proposal::V2 { now_ms, commands }.to_bytes().len() < 300 << 10);
         fleet.run(command).unwrap();
         assert_eq!(
             fleet.state.summary(adoption.job, 0).unwrap().circuits,

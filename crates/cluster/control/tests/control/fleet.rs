@@ -113,7 +113,7 @@ impl Fleet {
     }
 
     pub fn propose(&mut self, commands: Vec<Command>) -> Vec<Outcome> {
-        let proposal = Proposal::V1 {
+        let proposal = Proposal::V2 {
             now_ms: self.now_ms,
             commands,
         };

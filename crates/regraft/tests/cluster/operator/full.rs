@@ -167,13 +167,13 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         place node0 small
         up 5
         crash node0
-        sed -i 's/format 5/format 2/' small/owner
+        sed -i 's/format 6/format 2/' small/owner
         rm -f small/reserve
         fill small/filler
 
         start_alone
         await_full 1
-        grep 'format 5' small/owner
+        grep 'format 6' small/owner
     "#);
 }
 

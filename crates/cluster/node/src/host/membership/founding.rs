@@ -306,7 +306,7 @@ impl<'a> Assembly<'a> {
         commands.extend(
             (consent == Consent::Forced).then_some(Command::Recover(recoveries.saturating_add(1))),
         );
-        state.apply(Proposal::V1 {
+        state.apply(Proposal::V2 {
             now_ms: 0,
             commands,
         });

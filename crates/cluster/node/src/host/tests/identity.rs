@@ -94,7 +94,7 @@ fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
         assert_eq!(folder.is_ok(), opens);
         assert_eq!(fs::read_to_string(&owner).unwrap(), line.repeat(2));
         folder.iter().for_each(|it| _ = it.raise_format().unwrap());
-        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 5\n");
+        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 6\n");
         assert_eq!(is_current, opens);
     }
 }
