@@ -139,7 +139,7 @@ impl Controller {
             .consensus()
             .zip(count)
             .ok_or(consensus::Error::NothingToRecover)?;
-        let first = Proposal::V1 {
+        let first = Proposal::V2 {
             now_ms: 0,
             commands: vec![Command::Recover(count)],
         };

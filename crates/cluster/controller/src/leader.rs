@@ -92,7 +92,7 @@ async fn lead(
     current: &watch::Sender<Option<Arc<Term>>>,
 ) -> Option<()> {
     let propose = async |now_ms, commands| {
-        let proposal = Proposal::V1 { now_ms, commands };
+        let proposal = Proposal::V2 { now_ms, commands };
         log.propose(proposal).await
     };
     let (status, view, epoch) = (log.status(), log.local(), ClusterEpoch(random()));

@@ -145,7 +145,7 @@ fn a_full_disk_purges_only_what_a_user_has_deleted_and_is_named() {
 
     // A decision that the recovery has lost may have undeleted it.
     let (now_ms, commands) = (RETENTION_MS - 1, vec![Command::Recover(1), purge]);
-    assert!(recovered.apply(Proposal::V1 { now_ms, commands })[1].is_err());
+    assert!(recovered.apply(Proposal::V2 { now_ms, commands })[1].is_err());
     assert_eq!(recovered.health().set_aside, ["night"]);
     let purge_ms = recovered.job_register().hidden()[&job].purge_ms;
     assert_eq!(purge_ms, now_ms + RETENTION_MS);
