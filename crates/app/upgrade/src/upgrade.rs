@@ -75,7 +75,7 @@ impl Upgrade {
                 .unwrap_or_default(),
             machine: member.map_or_else(|| name.into(), |it| it.machine()),
             zone: None,
-            folder: FolderId(0),
+            folder: FolderId::UNKNOWN,
             memory_bytes: 0,
             stores: true,
             threads: 0,

@@ -11,6 +11,7 @@ mod jobs;
 mod nodes;
 mod pieces;
 mod recovery;
+mod volunteers;
 
 use crate::command::{Applied, Command, Outcome, Proposal, Refusal};
 use crate::state::State;
@@ -112,6 +113,12 @@ impl State {
                 is_caught_up,
                 order,
             } => self.report(group, (seat, generation), is_caught_up, order),
+            Command::Volunteer {
+                group,
+                seat,
+                generation,
+                order,
+            } => self.volunteer(group, (seat, generation), order),
             Command::Release(group, node, left) => self.release(group, node, left),
             Command::Succeed {
                 group,

@@ -192,6 +192,19 @@ pub enum Command {
     Forget(NodeId, u64),
     /// [`Command::Join`] for a running node that is no longer a member. It is refused if that was removed.
     Return(Profile, u64),
+
+    /// A [`Command::Report`] of a replica that has a log, and cannot catch up from its peers. If no other holder
+    /// serves, it counts as the one that does, so that a [successor](Command::Succeed) begins from it.
+    Volunteer {
+        /// The group.
+        group: GroupId,
+        /// The replica's seat.
+        seat: Seat,
+        /// The generation under which it holds that.
+        generation: u32,
+        /// As in a report.
+        order: (u64, u64),
+    },
 }
 
 /// What a command that is accepted returns.

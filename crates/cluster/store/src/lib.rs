@@ -56,6 +56,7 @@ pub use request::{
     Request, Response, Token,
 };
 pub use root::{Input, Root};
+pub use roster::Standing;
 
 pub use wire::Wire;
 

@@ -126,7 +126,7 @@ impl State {
             address: seat.address.clone(),
             machine: seat.machine.clone(),
             zone: None,
-            folder: FolderId(0),
+            folder: FolderId::UNKNOWN,
             memory_bytes: 0,
             stores: true,
             threads: 0,
@@ -146,9 +146,11 @@ impl State {
         let is_second = node.is_up() && node.profile.address != profile.address;
         require(!is_second, Refusal::NameInUse(node.profile.address.clone()))?;
         require(node.starts == starts, Refusal::Restarted(node.starts))?;
+        let is_first_rule = self.follows_first_rules();
+        let is_late = node.profile.folder == FolderId::UNKNOWN && !is_first_rule;
         let (is_same, is_replaced) = (
             node.profile == profile,
-            node.profile.folder != profile.folder,
+            node.profile.folder != profile.folder && !is_late,
         );
         if node.is_removed {
             self.tables.departed.retain(|it| it.0 != profile.name);
@@ -179,7 +181,8 @@ impl State {
                     seat.generation = seat.generation.saturating_add(1);
                     (seat.behind_since_ms, seat.succeeds) = (Some(now_ms), false);
                 }
-                if is_replaced {
+                // A folder that has only lost its name still has its logs. It says so once they are merged, or gone.
+                if is_replaced && is_first_rule {
                     group.account_for(id);
                 }
             });

@@ -46,7 +46,7 @@ pub fn profile(number: u64, zones: u64) -> Profile {
         address: format!("m{number}:7411"),
         machine: format!("m{number}"),
         zone: number.checked_rem(zones).map(|it| format!("z{it}")),
-        folder: FolderId(number),
+        folder: FolderId(1_000 + number),
         memory_bytes: 2_800 * MIB,
         stores: true,
         threads: 1,

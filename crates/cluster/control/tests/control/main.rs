@@ -13,4 +13,5 @@ mod placement;
 mod progress;
 mod properties;
 mod repair;
+mod whole_logs;
 mod workers;

@@ -1,6 +1,7 @@
 //! The loop that feeds one replica, commits, and sends what comes out.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use regraft_control::Stage;
@@ -312,6 +313,8 @@ impl Driver {
         let mut stats = replica.stats();
         holdings.generations = stats.generations;
         drop(holdings);
+        *self.group.0.standing.lock() = replica.standing();
+        (self.group.0.has_nothing_to_copy).store(replica.has_nothing_to_copy(), SeqCst);
         let old = *self.status.borrow();
         stats.pushed_back += self.group.inbox().pushed_back();
         let new = GroupStatus {

@@ -15,6 +15,7 @@ mod deleted;
 mod driver;
 mod full;
 mod group;
+mod head_start;
 mod health;
 mod holding;
 mod inbox;

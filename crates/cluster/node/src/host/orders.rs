@@ -2,25 +2,14 @@
 
 use std::sync::Arc;
 
-use regraft_control::{Duty, Holding, Kind, NewGroup, Purpose, Seated, Seating, Stage};
+use regraft_control::{Duty, Kind, NewGroup, Purpose, Seated, Seating, Stage};
 use regraft_controller::Orders;
 use regraft_store::planted::Bug;
 
-use super::slots::{HeadStart, Slot, Slots, Source};
+use super::Host;
+use super::head_start::HeadStart;
+use super::slots::{Slot, Slots, Source};
 use super::tenure::Tenure;
-use super::{GroupHandle, Host};
-
-/// What a post allows its holder if that is older, and so can have had no earlier start in it.
-fn head_start(holding: &Holding) -> Option<HeadStart> {
-    let Duty::Serve(seat) = holding.duty else {
-        return None;
-    };
-    match holding.seats.get(seat.index())? {
-        holder if holder.succeeds => Some(HeadStart::Successor(holding.survivors.clone())),
-        holder if holder.generation > 0 || holder.behind_since_ms.is_some() => None,
-        _ => Some(HeadStart::Founder),
-    }
-}
 
 impl Host {
     /// Opens the replicas in its data folder. It is called once: when control has recognised the folder,
@@ -75,7 +64,7 @@ impl Host {
                 tracing::error!(group = %id, "control has seated a group on an unknown node");
                 continue;
             };
-            let head_start = head_start(holding).filter(|_| is_older);
+            let head_start = HeadStart::ordered(holding).filter(|_| is_older);
             let source = Source::Orders(holding.left);
             let slots = &mut *self.0.slots.lock();
             slots.unmentioned.remove(&id);
@@ -139,16 +128,8 @@ impl Host {
             .entry(id)
             .or_insert_with(|| Slot::new(tenure.clone(), source));
         if held != tenure.post_of(self.name()) {
-            // A recovery raises every generation, and moves nothing.
-            let stays = |it: &&GroupHandle| {
-                Some(it.seat()) == tenure.spec.seat_of(self.name())
-                    && it.status().is_caught_up()
-                    && !tenure.is_behind
-            };
-            let its_own = slot
-                .handle()
-                .filter(stays)
-                .map(|_| HeadStart::Successor(Vec::new()));
+            let post = tenure.post_of(self.name());
+            let its_own = post.and_then(|it| slot.own_head_start(it, tenure.is_behind));
             (slot.head_start, slot.lacking_since) = (head_start.or(its_own), None);
         } else if let Some(group) = slot.handle() {
             group.set_tenure(tenure.clone());

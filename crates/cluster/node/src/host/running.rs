@@ -14,8 +14,9 @@ use regraft_store::{Allowance, Config, Limits, Machines, Replica, Request, Start
 use super::data::{SeatsFile, no_room};
 use super::driver::{Driver, Pause};
 use super::group::Occasion;
+use super::head_start::HeadStart;
 use super::plan::Post;
-use super::slots::{HeadStart, Slot, State, Stoppage};
+use super::slots::{Slot, State, Stoppage};
 use super::tenure::Tenure;
 use super::{GroupHandle, Host};
 
@@ -150,6 +151,7 @@ impl Host {
                 replica.request(Token(0), Request::Found(self.founders(tenure)))
             }
             Some(HeadStart::Successor(survivors)) => replica.succeed(&survivors),
+            Some(HeadStart::Own(standing, held)) => replica.carry_on(standing, &held),
             None if group.is_retired() && group.last_use().is_none() => replica.sleep(),
             None => {}
         }
@@ -206,12 +208,17 @@ impl Host {
         };
         let wait = (2 * waited).clamp(FIRST_RETRY, LAST_RETRY);
         let is_replaced = matches!(stop, Some(Stop::Replaced));
+        let bequest = is_replaced.then(|| driver.group()).and_then(|group| {
+            let generations = group.0.replica.lock().as_ref()?.stats().generations;
+            Some(((post.0, generations.of(post.0)), HeadStart::after(group)?))
+        });
         let stoppage = Stoppage {
             post,
             cause: cause.clone(),
             since,
             lacks_memory,
             is_replaced,
+            bequest,
         };
         self.end(driver, |slot| {
             (slot.state, slot.waited) = (State::Stopped(stoppage), wait)

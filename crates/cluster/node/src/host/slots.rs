@@ -6,10 +6,11 @@ use std::time::Duration;
 use regraft_control::Stage;
 use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::time::Instant;
+use regraft_store::GroupId;
 use regraft_store::protocol::Vector;
-use regraft_store::{GroupId, Seat};
 
 use super::GroupHandle;
+use super::head_start::HeadStart;
 use super::plan::{Goal, Phase, Post};
 use super::tenure::{Summary, Tenure};
 use crate::NodeName;
@@ -47,14 +48,6 @@ pub(super) enum Source {
     Inquiry,
 }
 
-/// What spares a replica the usual catching up. Either needs a post that is younger than the node's start.
-#[derive(Clone)]
-pub(super) enum HeadStart {
-    Founder,
-    /// With the survivors.
-    Successor(Vec<Seat>),
-}
-
 /// A [`Phase`], with what belongs to it.
 pub(super) enum State {
     Closed,
@@ -72,6 +65,8 @@ pub(super) struct Stoppage {
     pub lacks_memory: bool,
     /// Whether its seat has a later holder.
     pub is_replaced: bool,
+    /// The post that it has heard of then, and what it leaves to this node if that is the holder.
+    pub bequest: Option<(Post, HeadStart)>,
 }
 
 pub(super) struct Slot {

@@ -177,12 +177,6 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the replica acknowledges, and whether it has caught up.
-    pub(super) fn standing(&self) -> (bool, bool) {
-        let status = self.roster.status();
-        (status.acknowledges, status.caught_up)
-    }
-
     /// When the replica stops waiting for its last peer, if it is to.
     pub(super) fn impatience_due_ms(&self) -> Option<u64> {
         let waits = self.may_stop_waiting && !self.roster.status().caught_up;

@@ -139,7 +139,8 @@ impl Replica {
         if self.log_generations() {
             self.log.iter_mut().try_for_each(Log::sync)?;
         }
-        let (acknowledges, caught_up) = self.standing();
+        let status = self.roster.status();
+        let (acknowledges, caught_up) = (status.acknowledges, status.caught_up);
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
         let caught_up =
             caught_up && !self.has_stranded() && !self.salvage.is_held_back && !lacks_root;
