@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, Unpack
 
 import cirq
@@ -82,7 +83,10 @@ def _optimize(
 ) -> tuple[cirq.Circuit, CircuitReport]:
     qubits = sorted(circuit.all_qubits())
     exchange: Exchange[cirq.Operation] = Exchange(
-        qubits, _settled(options, qubits, pairs, clean), in_half_turns=True, definitions=DEFINITIONS
+        qubits,
+        _settled(options, circuit, qubits, pairs, clean),
+        in_half_turns=True,
+        definitions=DEFINITIONS,
     )
     phases: list[Angle] = []
     builder: Builder[cirq.Gate, cirq.Operation, list[cirq.Operation]] = Builder(
@@ -107,6 +111,7 @@ def _optimize(
 
 def _settled(
     given: PassOptions,
+    circuit: cirq.AbstractCircuit,
     qubits: Sequence[cirq.Qid],
     pairs: Iterable[Collection[cirq.Qid]] | None,
     clean: Iterable[cirq.Qid],
@@ -119,7 +124,15 @@ def _settled(
         if options.get("coupling") is not None:
             raise RegraftError("give either `pairs` or `coupling`")
         own = ([places[it] for it in pair] for pair in pairs if all(it in places for it in pair))
-        options["coupling"] = [way for a, b in own for way in ((a, b), (b, a))] or "input"
+        options["coupling"] = [way for a, b in own for way in ((a, b), (b, a))]
+        if not options["coupling"]:
+            # The program takes no empty map. A circuit that joins no qubits has that as its own.
+            for on in chain.from_iterable(map(_coupled, circuit.all_operations())):
+                names = ", ".join(map(str, on))
+                raise RegraftError(
+                    f"a gate joins {names}, and `pairs` joins none of the circuit's qubits"
+                )
+            options["coupling"] = "input"
     listed = zero_on_wires(options.get("zero"), range(len(qubits)), {})
     options["zero"] = [*filter(None, [listed]), *(places[it] for it in clean if it in places)]
     return pass_options(options)

@@ -105,22 +105,28 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     if settled.get("layout") != "free":
         return CustomPass(lambda circuit: _optimize(circuit, settled)[0], label="regraft")
 
-    def with_names(circuit: Circuit) -> tuple[Circuit, Names]:
-        result, layout = _optimize(circuit.copy(), settled)
-        names = _new_names(circuit, result, layout)
-        if can_rename(names):
-            return result, names
-        result, _ = _optimize(circuit, {**settled, "layout": "keep"})
-        return result, _new_names(circuit, result, None)
-
-    return renaming_pass(with_names)
+    return renaming_pass(lambda circuit: _named(circuit.copy(), settled, has_maps=True))
 
 
 def optimize(circuit: Circuit, **options: Unpack[PassOptions]) -> Circuit:
     """What `RegraftPass` makes of `circuit`, as a new circuit. That saves the copies and the
-    comparison that pytket makes around any custom pass, but fills no `CompilationUnit`'s maps."""
-    result, _ = _optimize(circuit, pass_options(options))
+    comparison that pytket makes around any custom pass, but fills no `CompilationUnit`'s maps. So
+    unless there is a map to place it on, each qubit starts where it did."""
+    result, _ = _named(circuit, pass_options(options), has_maps=False)
     return circuit.copy() if result is circuit else result
+
+
+def _named(circuit: Circuit, options: PassOptions, *, has_maps: bool) -> tuple[Circuit, Names]:
+    """The result, and where each qubit starts in it. A new start is for a circuit that is to be
+    placed on a map, or for one on nodes whose `CompilationUnit` can record it."""
+    result, layout = _optimize(circuit, options)
+    names = _new_names(circuit, result, layout)
+    is_on_nodes = all(qubit.reg_name in _DEVICE_REGISTERS for qubit in names)
+    may_move = has_map(options) or (has_maps and is_on_nodes and can_rename(names))
+    if may_move or all(old == new for old, new in names.items()):
+        return result, names
+    result, _ = _optimize(circuit, {**options, "layout": "keep"})
+    return result, _new_names(circuit, result, None)
 
 
 def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:
@@ -131,15 +137,20 @@ def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Name
 
 
 def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
-    """With a free layout on a map, each node has its site's number, even if no qubit has moved."""
+    """With a free layout on a map, each qubit is the node of its site, even if none has moved."""
     result, layout = _search(circuit, options)
     if layout is None and options.get("layout") == "free" and has_map(options):
-        names = {qubit: Node(site) for site, qubit in enumerate(result.qubits)}
-        is_on_nodes = all(qubit.reg_name == "node" for qubit in names)
-        if is_on_nodes and any(old != new for old, new in names.items()):
+        names = dict(zip(result.qubits, _nodes(circuit, result.n_qubits), strict=True))
+        if any(old != new for old, new in names.items()):
             result = result.copy()
             result.rename_units(names)  # type: ignore[arg-type]
     return result, layout
+
+
+def _nodes(circuit: Circuit, count: int) -> list[Qubit]:
+    """The first sites of a map. They are those of a `RingArch` if `circuit` is on one."""
+    is_on_a_ring = {qubit.reg_name for qubit in circuit.qubits} == {"ringNode"}
+    return [Node("ringNode" if is_on_a_ring else "node", site) for site in range(count)]
 
 
 def _wires(circuit: Circuit, options: PassOptions) -> list[Qubit]:
@@ -185,7 +196,7 @@ def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | N
     def sites(layout: Layout | None) -> list[Qubit]:
         if layout is None or not exchange.has_map:
             return circuit.qubits
-        return [Node(site) for site in range(len(layout.initial))]
+        return _nodes(circuit, len(layout.initial))
 
     def rebuild(commands: Iterable[_Command], layout: Layout | None) -> Circuit:
         return _rebuild(circuit, commands, sites(layout), layout)
@@ -334,7 +345,6 @@ def _lines_of_graph(
 ) -> Iterator[str]:
     units: list[UnitID] = [*circuit.qubits, *circuit.bits]
 
-    @cache
     def lines(description: str, wires: tuple[int, ...]) -> str:
         on = [units[wire] for wire in wires]
         return "".join(
@@ -344,7 +354,8 @@ def _lines_of_graph(
             for op in meanings[description]
         )
 
-    yield from starmap(lines, _pytket_graph.walk(circuit))
+    once = lines if exchange.needs_every_use else cache(lines)
+    yield from starmap(once, _pytket_graph.walk(circuit))
 
 
 def _head(exchange: Exchange[_Command], kind: OpType, *angles: Angle) -> str:

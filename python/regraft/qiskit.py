@@ -17,6 +17,7 @@ from qiskit.converters import circuit_to_dag, dag_to_circuit
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
 from qiskit.passmanager import PassManagerState
 from qiskit.transpiler import (
+    Layout,
     PassManager,
     PassManagerConfig,
     PropertySet,
@@ -36,8 +37,8 @@ from regraft._qiskit_blocks import tally, with_optimized_blocks
 from regraft._qiskit_builder import builder_for, move, rebuild, steps_of
 from regraft._qiskit_errors import onto_better_qubits, success, with_errors
 from regraft._qiskit_fit import Fitter, OffTargetError
-from regraft._qiskit_layout import blank_like, moved, record
-from regraft._qiskit_lines import lines_of
+from regraft._qiskit_layout import blank_like, is_applied, moved, record
+from regraft._qiskit_lines import graph_of, lines_of
 from regraft._qiskit_open import opened
 from regraft._qiskit_phase import add_phase
 from regraft._qiskit_stage import is_on_device, objection, own_stage
@@ -95,10 +96,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         if circuit.layout is not None:
             circuit.layout.write_into_property_set(properties)
         self.property_set = properties
-        # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
-        dag = circuit_to_dag(circuit)
         earlier = properties["layout"]
-        result = self._optimize(dag, dag.op_nodes(), properties, is_alone=True)
+        result = self._optimize(*graph_of(circuit.copy()), properties, is_alone=True)
         if property_set is not None:
             for key in _LAYOUT_KEYS:
                 property_set.pop(key, None)
@@ -138,12 +137,20 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
         left as it is."""
         options, nodes = self._options.copy(), list(nodes)
+        placed = properties["layout"]
+        if placed is not None and not is_alone and not is_applied(placed, dag):
+            if options.get("layout") == "free":
+                raise RegraftError(
+                    "an earlier pass has chosen a layout that is not applied yet; run a pass with "
+                    "a free layout after `ApplyLayout`"
+                )
+            placed = None
         if zero := options.get("zero"):
             options["zero"] = zero_on_wires(
                 zero,
                 range(dag.num_qubits()),
-                _registers(dag, properties),
-                takes_numbers=is_alone or properties["layout"] is None,
+                _registers(dag, placed),
+                takes_numbers=is_alone or placed is None,
             )
         if self._target is None:
             is_routed = properties["layout"] is not None
@@ -189,19 +196,20 @@ class _Stage(RegraftPass):
         if self._theirs is not None:
             theirs = self._theirs.run(circuit)
             if is_on_device(theirs, self._target, self._options):
-                ours = self._no_worse(circuit, ours, theirs)
+                ours = self._no_worse(circuit, ours, theirs, self._theirs)
         self.property_set.update(ours.properties)
         return circuit_to_dag(ours.circuit, copy_operations=False)
 
     def _no_worse(
-        self, circuit: QuantumCircuit, ours: _Outcome, theirs: QuantumCircuit
+        self, circuit: QuantumCircuit, ours: _Outcome, theirs: QuantumCircuit, stage: PassManager
     ) -> _Outcome:
-        """Takes two results for `circuit`. If `ours` is worse, it starts again from `theirs`."""
+        """Takes two results for `circuit`. If `ours` is worse, it starts again from `theirs`,
+        which is that of `stage`."""
         report = ours.properties["regraft"]
         bar = self._placed(theirs, report)
         if not self._is_worse(ours.circuit, bar.circuit):
             return ours
-        if cause := objection(circuit, report):
+        if cause := objection(circuit, report, stage):
             if _has_more(ours.circuit, theirs):
                 message = f"Qiskit's own stage leaves fewer two-qubit gates, but {cause}"
                 warnings.warn(message, RuntimeWarning, stacklevel=1)
@@ -221,8 +229,8 @@ class _Stage(RegraftPass):
         return self._placed(theirs, replace(report, after=report.before, unchanged=why))
 
     def _searched(self, circuit: QuantumCircuit, search: RegraftPass | None = None) -> _Outcome:
-        dag, properties = circuit_to_dag(circuit), PropertySet(self.property_set)
-        result = (search or self)._optimize(dag, dag.op_nodes(), properties)
+        properties = PropertySet(self.property_set)
+        result = (search or self)._optimize(*graph_of(circuit), properties)
         result = circuit if result is None else result
         if self._target is not None and library(self._target) is None:
             result = PassManager([Optimize1qGatesDecomposition(target=self._target)]).run(result)
@@ -279,10 +287,10 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         return PassManager([_Stage(theirs, config.target, **options)])
 
 
-def _registers(dag: DAGCircuit, properties: PropertySet) -> dict[str, list[int]]:
+def _registers(dag: DAGCircuit, layout: Layout | None) -> dict[str, list[int]]:
     """Where the qubits of each register start. With a layout, those are the registers that were
     placed: the one of a device's qubits may have the name of one of them."""
-    if (layout := properties["layout"]) is None:
+    if layout is None:
         return {name: [dag.find_bit(it).index for it in bits] for name, bits in dag.qregs.items()}
     return {bits.name: [layout[it] for it in bits] for bits in layout.get_registers()}
 
@@ -342,12 +350,12 @@ def _for_target(
     them. The report's layout is the result's."""
     circuit, fitter = opened(circuit, target), Fitter(target, listed_pairs(given.get("coupling")))
     check_fit(target, circuit, is_free=given.get("layout") == "free")
-    dag = circuit_to_dag(circuit, copy_operations=False)
+    dag, nodes = graph_of(circuit)
     best, report, errors = None, None, list[RegraftError]()
     for options, aside, places in attempts(target, circuit, given):
         try:
             weighed = options if places or "coupling" in given else _weighed(options, target)
-            result, report = _optimized(dag, dag.op_nodes(), weighed, aside, has_target=True)
+            result, report = _optimized(dag, nodes, weighed, aside, has_target=True)
             result, report = _moved_to(places, circuit if result is None else result, report)
             result, report = _moved_to(off_dead_qubits(target, result), result, report)
             best = fitter.fitted(result)
