@@ -3,6 +3,7 @@
 mod emptied;
 mod kinds;
 mod set_aside;
+mod stranded;
 mod undone;
 mod unmarked;
 

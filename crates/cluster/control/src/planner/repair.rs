@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use regraft_store::{GroupId, SAVED_COPIES, Seat, quorum};
 
 use crate::command::Command;
-use crate::group::{Group, Holder, Kind};
+use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::NodeId;
+use crate::job::{Circuit, Ending};
 use crate::node::Condition;
 use crate::placement::{Crowding, Need, Placer};
 use crate::state::State;
@@ -206,6 +207,40 @@ fn has_lost_majority(
     group.is_kept_whole() && group.seats.iter().filter(is_left).count() < quorum(group.seats.len())
 }
 
+/// An empty replica does not [volunteer](Command::Volunteer), since the true logs may be elsewhere. If nothing is known
+/// to have been saved in the group, and all of its holders run, any of them will do.
+fn volunteer_for_unwritten(state: &State, id: GroupId) -> Option<Command> {
+    let group = &state.groups()[&id];
+    let job = (state.jobs().get(&group.job)).or(state.tables.hidden_jobs.get(&group.job))?;
+    let may_use = |circuit: &Circuit| {
+        circuit.input.is_some_and(|it| it.files.group == id)
+            || match &circuit.ending {
+                Some(Ending::Final(_, files) | Ending::Stale(_, files)) => files.group == id,
+                Some(Ending::Imported(_) | Ending::Forgotten) => true,
+                Some(Ending::Failed(_)) | None => false,
+            }
+    };
+    let is_unwritten = || match group.kind {
+        Kind::Files => !job.circuits.iter().any(may_use),
+        Kind::Region(_) => group.stage == Stage::Placed,
+        Kind::Bare => !job.attested.contains_key(&id),
+    };
+    // Founders catch up from each other.
+    let has_moved = group.seats.iter().any(|it| it.generation > 0);
+    let all_run = (group.nodes()).all(|it| state.nodes()[&it].condition == Condition::Up);
+    let first = group.seats.first()?;
+    let (start, count) = first.reported;
+    let order = (start, count.saturating_add(1)).max((state.nodes()[&first.node].starts, 0));
+    (has_moved && all_run && group.former.is_empty() && is_unwritten()).then_some(
+        Command::Volunteer {
+            group: id,
+            seat: Seat(0),
+            generation: first.generation,
+            order,
+        },
+    )
+}
+
 fn others(group: &Group, seat: usize) -> Vec<NodeId> {
     group
         .nodes()
@@ -256,6 +291,9 @@ impl Repairs<'_> {
             return None;
         }
         if !group.seats.iter().any(|it| state.survives(group, it)) {
+            if let Some(command) = volunteer_for_unwritten(state, id) {
+                return Some(command);
+            }
             let is_former = |node| group.former.contains_key(&node).then_some(false);
             let seat = nodes.iter().position(|it| !is_up(it)).unwrap_or(0);
             nodes[seat] = self.placer.choose(&[], Need::of(group), None, is_former)?;

@@ -10,8 +10,11 @@ const SETTLED_MS: u64 = REPAIR_AFTER_MS + 30_000;
 
 fn one_group(nodes: u64) -> (Fleet, GroupId) {
     let mut fleet = Fleet::new(nodes, 0);
-    fleet.night(&[MIB]);
+    let job = fleet.night(&[MIB]);
     let group = *fleet.state.groups().keys().next().unwrap();
+    let fence = fleet.fence(CircuitId { job, place: 0 });
+    let round = Command::CommitRound(fence, round(&[], &[group]));
+    fleet.run(round).unwrap();
     (fleet, group)
 }
 
@@ -72,6 +75,19 @@ fn of_five_volunteers_that_control_has_counted_only_the_last_serves() {
     (0..5).for_each(|seat| volunteer(&mut fleet, id, seat));
     assert_eq!(moves(&fleet.wait(16_000)), [id]);
     assert_eq!(fleet.state.groups()[&id].survivors, [Seat(4)]);
+}
+
+#[test]
+fn a_group_in_which_nothing_was_saved_needs_no_volunteer_once_all_of_its_holders_run() {
+    let mut fleet = Fleet::new(5, 0);
+    let job = fleet.submit(1);
+    let unused = fleet.files(job).group;
+    fleet.upload(job, 0, MIB);
+    (0..5).for_each(|it| replace(&mut fleet, NodeId(it)));
+    fleet.silent.insert(NodeId(4));
+    assert_eq!(moves(&fleet.wait(SETTLED_MS)), []);
+    fleet.silent.clear();
+    assert_eq!(moves(&fleet.wait(5_000)), [unused]);
 }
 
 #[test]

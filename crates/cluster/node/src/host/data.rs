@@ -31,6 +31,7 @@ use crate::{Cluster, GroupSpec, NodeName};
 const LOCK_FILE: &str = "lock";
 pub(super) const OWNER_FILE: &str = "owner";
 pub(super) const MEMBER_FILE: &str = "member";
+pub(super) const FOLDER_FILE: &str = "folder";
 pub(super) const CONTROL_FOLDER: &str = "control";
 /// An operator's list of jobs that the next start is to undelete.
 const UNDELETE_FILE: &str = "undelete";
@@ -188,6 +189,7 @@ impl DataFolder {
             OWNER_FILE,
             reserve::FILE,
             MEMBER_FILE,
+            FOLDER_FILE,
             CONTROL_FOLDER,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,

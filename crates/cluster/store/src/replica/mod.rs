@@ -118,6 +118,8 @@ pub struct Stats {
     pub duplicate: u64,
     /// Distinct diffs on this replica, saved or not.
     pub held: u64,
+    /// Records of any kind on this replica, saved or not.
+    pub held_records: u64,
     /// Distinct saved diffs.
     pub saved: u64,
     /// Saved diffs with two or more parents besides the root.
@@ -445,6 +447,7 @@ impl Replica {
                 .proposed
                 .saturating_sub(self.history.mark.digest.diffs),
             held: self.history.mark.digest.diffs,
+            held_records: self.history.mark.records,
             saved: self.saved.digest.diffs,
             merged: self.saved.merged,
             rewrites: self.saved.rewrites.into(),

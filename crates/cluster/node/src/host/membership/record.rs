@@ -1,8 +1,10 @@
 //! The file `member` of a data folder: who the folder is, which history it has followed, and where the
 //! others were. So a node that starts while control is away still finds its peers.
 //!
-//! It holds [`TITLE`], a checksum and a [`Record`]. A folder whose file is missing or damaged joins as
-//! its node's replacement.
+//! It holds [`TITLE`], a checksum and a [`Record`]. A folder whose file is missing or damaged has followed
+//! no history. Unless it has [kept its ID](folder), it joins as its node's replacement.
+
+mod folder;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -53,10 +55,10 @@ struct Record {
 impl Wire for Record {}
 
 impl Record {
-    fn new() -> Self {
+    fn new(folder: Option<FolderId>) -> Self {
         Self {
             cluster: String::new(),
-            folder: FolderId(random()),
+            folder: folder.unwrap_or_else(|| FolderId(random())),
             keys: Vec::new(),
             followed: None,
             contacts: Vec::new(),
@@ -182,7 +184,7 @@ impl Keeper {
             file => Record::decode(&file?),
         };
         let (mut record, key) = (
-            found.clone().unwrap_or_else(Record::new),
+            (found.clone()).unwrap_or_else(|| Record::new(folder::read(data))),
             BlobId::of(&keys.secret),
         );
         if record.keys.last() != Some(&key) {
@@ -324,10 +326,16 @@ impl Host {
             return true;
         }
         let (host, path, bytes) = (self.clone(), keeper.path.clone(), record.encode());
+        // Until it has followed control, its ID stands for its foundings, and must go if those do.
+        let id = record.followed.map(|_| record.folder);
         let write = move || {
             host.0.data.iter().try_for_each(|data| data.check())?;
             host.raise_format()?;
-            write_private(&path, &bytes)
+            write_private(&path, &bytes)?;
+            if let Some((data, id)) = host.0.data.as_ref().zip(id) {
+                let _or_with_the_next = folder::write(data.path(), id);
+            }
+            io::Result::Ok(())
         };
         match spawn_blocking(write)
             .await
