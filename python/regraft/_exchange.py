@@ -199,6 +199,8 @@ class Builder(Generic[Gate, Operation, Result]):
     circuit: Callable[[Iterator[Operation], Layout | None], Result]
     own: Callable[[], Iterable[Operation]]
     """The operations of the circuit that is optimised."""
+    check: Callable[[str], Callable[[str, Result], None]] = lambda _: lambda *_: None
+    """Checks the file that was sent, and gives the check of a result against the proved file."""
 
 
 class Exchange(Generic[Operation]):
@@ -226,7 +228,7 @@ class Exchange(Generic[Operation]):
         self._kept_on: list[list[Hashable]] = []
         self._bits: dict[Hashable, str] = {}
         self._in_half_turns = in_half_turns
-        self._definitions = definitions
+        self._definitions, self._text = definitions, ""
         pairs = listed_pairs(options.get("coupling")) if self._is_free else ()
         is_wider = pairs and max(map(max, pairs)) + 1 < len(qubits)
         self._left_out = LeftOut() if is_wider else None
@@ -344,6 +346,7 @@ class Exchange(Generic[Operation]):
             source = Path(folder, "circuit.qasm")
             with collector_paused():
                 source.write_text(self.text(lines), encoding="utf-8")
+            check = checker.submit(builder.check, self._text)
             (report,) = _optimize_once(
                 source,
                 Path(folder, "out"),
@@ -351,6 +354,7 @@ class Exchange(Generic[Operation]):
                 is_turned_later=is_turned_later,
             )
             if report.unchanged and not names_a_library(options):
+                check.result()
                 return self._as_it_is(report.layout, builder), (0.0, []), report
             # The search has warned of the map's directions already, if need be.
             files: list[StrPath] = [source, report.output, report.proof]
@@ -358,7 +362,7 @@ class Exchange(Generic[Operation]):
             if terms.get("coupling") is None:
                 terms["coupling"] = "auto"
             verdict = checker.submit(verified, files, terms, (NO_DIRECTIONS,))
-            result = self.result(report, builder)
+            result = self._checked(report, builder, check.result())
             return result, self.read_sum(_phase_of(verdict.result())), report
 
     def _as_it_is(
@@ -377,8 +381,19 @@ class Exchange(Generic[Operation]):
 
     def result(self, report: CircuitReport, builder: Builder[Gate, Operation, Result]) -> Result:
         """The circuit that the program has made of its `text`, but for the global phase."""
+        return self._checked(report, builder, builder.check(self._text))
+
+    def _checked(
+        self,
+        report: CircuitReport,
+        builder: Builder[Gate, Operation, Result],
+        check: Callable[[str, Result], None],
+    ) -> Result:
         with collector_paused():
-            return builder.circuit(self._read(report, builder), report.layout)
+            proved = report.output.read_text(encoding="utf-8")
+            result = builder.circuit(self._read(proved, report.layout, builder), report.layout)
+            check(proved, result)
+            return result
 
     def text(self, lines: Iterable[str]) -> str:
         """The file that has these `lines`."""
@@ -387,12 +402,14 @@ class Exchange(Generic[Operation]):
         inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
         bits = f"bit[{len(self._qubits)}] m;\n" if "measure" in body else ""
         bits += f"bit[{len(self._bits)}] w;\n" if self._bits else ""
-        return f"{_HEADER}{self._definitions}{inputs}{bits}qubit[{len(self._wires)}] q;\n{body}"
+        head = f"{_HEADER}{self._definitions}{inputs}{bits}qubit[{len(self._wires)}] q;\n"
+        self._text = head + body
+        return self._text
 
     def _read(
-        self, report: CircuitReport, builder: Builder[Gate, Operation, Result]
+        self, proved: str, layout: Layout | None, builder: Builder[Gate, Operation, Result]
     ) -> Iterator[Operation]:
-        sites = self._qubits if report.layout is None else builder.qubits(report.layout)
+        sites = self._qubits if layout is None else builder.qubits(layout)
         wires = {f"q[{index}]": qubit for index, qubit in enumerate(sites)}
 
         @cache
@@ -407,12 +424,12 @@ class Exchange(Generic[Operation]):
             return tuple(map(wires.__getitem__, text[:-1].split(",")))
 
         def kept(number: int, operands: str) -> Operation:
-            if report.layout is None or not (old := self._kept_on[number]):
+            if layout is None or not (old := self._kept_on[number]):
                 return self._kept[number]
             lost = left_out.lost(number, old) if left_out else []
             staying = [it for it in old if it not in lost] if lost else old
             moves = dict(zip(staying, qubits(operands) if staying else (), strict=True))
-            starts = [report.layout.initial[places[it]] for it in lost]
+            starts = [layout.initial[places[it]] for it in lost]
             spare = spare_sites(starts, range(width, len(sites))) if lost else []
             moves |= {it: sites[site] for it, site in zip(lost, spare, strict=True)}
             return builder.move(self._kept[number], moves)
@@ -428,7 +445,7 @@ class Exchange(Generic[Operation]):
         def rest() -> Iterator[Operation]:
             yield from (kept(it, "") for it in sorted(dropped))
 
-        header, _, statements = report.output.read_text(encoding="utf-8").partition("] q;\n")
+        header, _, statements = proved.partition("] q;\n")
         width, left_out, dropped = int(header.rpartition("[")[2]), self._left_out, set[int]()
         places = {qubit: place for place, qubit in enumerate(self._qubits)}
         if left_out:

@@ -198,7 +198,7 @@ class _Block:
         if report.after.two_qubit >= report.before.two_qubit:
             return own
         exchange.revise(lambda step: next(new_flows) if has_blocks(step) else step)
-        builder = builder_for(circuit_to_dag(circuit.copy_empty_like()), [])
+        builder = builder_for(circuit, circuit_to_dag(circuit.copy_empty_like()))
         result = exchange.result(report, builder)
         if tally(result).written >= tally(own).written:
             return own

@@ -10,6 +10,8 @@ import cirq
 import sympy
 from numpy.typing import NDArray
 
+from regraft._api import listed_pairs
+from regraft._check import Kept, check_order, check_pairs
 from regraft._cirq_gates import DEFINITIONS, gate_named, spelling
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, pass_options
 from regraft._program import RegraftError
@@ -20,6 +22,16 @@ from regraft._zeros import zero_on_wires
 __all__ = ["OptimizedBloq", "optimize", "optimize_bloq"]
 
 _DIAGONAL = (cirq.CZ, cirq.Z, cirq.S, cirq.S**-1, cirq.T, cirq.T**-1)
+# Every gate that a search may take or give is one of these.
+_GATES = (
+    cirq.EigenGate,
+    cirq.ControlledGate,
+    cirq.PhasedXPowGate,
+    cirq.PhasedXZGate,
+    cirq.CSwapGate,
+    cirq.IdentityGate,
+    cirq.MatrixGate,
+)
 
 
 def optimize(
@@ -82,9 +94,10 @@ def _optimize(
     options: PassOptions,
 ) -> tuple[cirq.Circuit, CircuitReport]:
     qubits = sorted(circuit.all_qubits())
+    options = _settled(options, circuit, qubits, pairs, clean)
     exchange: Exchange[cirq.Operation] = Exchange(
         qubits,
-        _settled(options, circuit, qubits, pairs, clean),
+        options,
         in_half_turns=True,
         definitions=DEFINITIONS,
     )
@@ -106,7 +119,20 @@ def _optimize(
     turns = total if total.free_symbols else math.remainder(float(total), 2)
     if turns != 0:
         result.append(cirq.global_phase_operation(1j ** (2 * turns)))
-    return _with_all_qubits(result, set(qubits)), report
+    whole = _with_all_qubits(result, set(qubits))
+    check_order(_no_gates(circuit), _no_gates(whole))
+    if allowed := listed_pairs(options.get("coupling")):
+        places = {qubit: place for place, qubit in enumerate(qubits)}
+        gates = (it for it in result if isinstance(it.gate, cirq.EigenGate))
+        check_pairs(([places[q] for q in it.qubits] for it in gates), {*map(frozenset, allowed)})
+    return whole, report
+
+
+def _no_gates(circuit: cirq.AbstractCircuit) -> Iterator[Kept]:
+    """Cirq lets two operations that only read a key change places."""
+    for it in circuit.all_operations():
+        if not isinstance(it.gate, _GATES):
+            yield it, [*it.qubits, *cirq.measurement_key_objs(it)]
 
 
 def _settled(

@@ -2,12 +2,12 @@
 
 import math
 import warnings
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from fractions import Fraction
 from functools import cache, partial
 from itertools import chain, pairwise, starmap
-from typing import Unpack
+from typing import Any, Unpack
 
 from pytket.circuit import (  # type: ignore[attr-defined]
     BarrierOp,
@@ -21,6 +21,8 @@ from pytket.passes import BasePass, CustomPass
 from pytket.unit_id import Node, Qubit, UnitType
 
 from regraft import _pytket_graph
+from regraft._api import listed_pairs
+from regraft._check import Kept, check_order, check_pairs
 from regraft._exchange import (
     Angle,
     Builder,
@@ -103,7 +105,7 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     """
     settled = pass_options(options)
     if settled.get("layout") != "free":
-        return CustomPass(lambda circuit: _optimize(circuit, settled)[0], label="regraft")
+        return CustomPass(lambda it: _named(it, settled, has_maps=False)[0], label="regraft")
 
     return renaming_pass(lambda circuit: _named(circuit.copy(), settled, has_maps=True))
 
@@ -123,10 +125,41 @@ def _named(circuit: Circuit, options: PassOptions, *, has_maps: bool) -> tuple[C
     names = _new_names(circuit, result, layout)
     is_on_nodes = all(qubit.reg_name in _DEVICE_REGISTERS for qubit in names)
     may_move = has_map(options) or (has_maps and is_on_nodes and can_rename(names))
-    if may_move or all(old == new for old, new in names.items()):
-        return result, names
-    result, _ = _optimize(circuit, {**options, "layout": "keep"})
-    return result, _new_names(circuit, result, None)
+    if not may_move and any(old != new for old, new in names.items()):
+        result, layout = _optimize(circuit, {**options, "layout": "keep"})
+        names = _new_names(circuit, result, layout)
+    if result is not circuit:
+        _check(circuit, result, names if layout is None else None, options)
+    return result, names
+
+
+def _check(circuit: Circuit, result: Circuit, names: Names | None, options: PassOptions) -> None:
+    """Compares what is no gate: on each bit, and on each qubit if those keep their new `names`
+    throughout. It leaves out a circuit that pytket would take too long to list."""
+    if (old := _commands(circuit, _GRAPH_STEPS)) is None:
+        return
+    if (new := _commands(result, _GRAPH_STEPS)) is None:
+        return
+
+    def no_gates(commands: list[_Command], renamed: Mapping[Any, UnitID]) -> Iterator[Kept]:
+        for op, units, group in commands:
+            if group is not None or not (op.type in _NAMES or op.type == OpType.CnZ):
+                on = [
+                    renamed.get(it, it)
+                    for it in units
+                    if names is not None or it.type != UnitType.qubit
+                ]
+                # Two operations that only read a bit may change places.
+                is_writer = op.type == OpType.Measure
+                yield (
+                    (op.type, group, on),
+                    [it for it in on if is_writer or it.type == UnitType.qubit],
+                )
+
+    check_order(no_gates(old, names or {}), no_gates(new, {}))
+    if options.get("layout") == "free" and (pairs := listed_pairs(options.get("coupling"))):
+        gates = ([it.index[0] for it in units] for op, units, _ in new if op.type in _NAMES)
+        check_pairs(gates, {*map(frozenset, pairs)})
 
 
 def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:
