@@ -61,6 +61,9 @@ Result = TypeVar("Result")
 
 PASS_SECONDS = 10.0
 
+# The program adds angles exactly, but a float of this size holds a sum only to 2e-10.
+_LARGE_ANGLE = 2.0**20
+
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
 _MARK = "box { x"
@@ -237,6 +240,8 @@ class Exchange(Generic[Operation]):
 
     def linear(self, constant: float, terms: Iterable[tuple[float, Angle]]) -> str:
         """The text for a constant plus multiples of expressions, which are treated as unrelated."""
+        if _LARGE_ANGLE < abs(constant) < math.inf:
+            constant = math.remainder(constant, 4) if self._in_half_turns else _reduced(constant)
         parts = [f"{_factor(constant)}*pi" if self._in_half_turns else _number(constant)]
         for factor, expression in terms:
             if expression not in self._symbols:
@@ -473,6 +478,11 @@ class Exchange(Generic[Operation]):
 
 def _line(statement: str, *, is_boxed: bool) -> str:
     return f"box {{ {statement} }}\n" if is_boxed else f"{statement}\n"
+
+
+def _reduced(angle: float) -> float:
+    """The same angle for every gate, from -2 pi to 2 pi. A remainder would round pi first."""
+    return 2 * math.atan2(math.sin(angle / 2), math.cos(angle / 2))
 
 
 def _number(value: float) -> str:

@@ -190,7 +190,7 @@ def _lines(
             yield _keep(exchange, operation)
             continue
         if phase != 0:
-            phases.append(phase)
+            phases.append(math.remainder(phase, 2) if isinstance(phase, float) else phase)
         operands = exchange.operands(operation.qubits)
         yield from (head + operands for head in heads)
 
