@@ -96,8 +96,8 @@ class _Lowering:
         """Appends the operations of `bloq` on `registers`, and returns where its outputs are."""
         try:
             return self._add(bloq, registers)
-        except (ValueError, TypeError, NotImplementedError) as error:
-            # That is how Qualtran says that a bloq is symbolic, or has no form in Cirq.
+        except (ValueError, TypeError, LookupError, NotImplementedError) as error:
+            # That is how Qualtran says that a bloq is symbolic, ill-formed or unknown to Cirq.
             raise RegraftError(f"{bloq} has no circuit: {error}") from error
 
     def _add(self, bloq: Bloq, registers: Registers) -> Registers:
