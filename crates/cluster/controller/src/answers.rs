@@ -50,7 +50,7 @@ impl Leader<'_> {
                 self.term.note_link(node, is_slow);
                 Answer::Noted
             }
-            Request::Ballast(_) | Request::Time | Request::Relay(_) => {
+            Request::Ballast(_) | Request::Time | Request::Uptime | Request::Relay(_) => {
                 unreachable!("any node answers those")
             }
             Request::Beat(beat) => Answer::Orders(self.hear(beat).await?.into()),
@@ -233,10 +233,6 @@ impl Leader<'_> {
             }
             Some(_) => {}
             None => log.read(|_| ()).await?,
-        }
-        // The node has counted on while control was away.
-        if let Some(now_ms) = beat.now_ms.filter(|_| !is_acquainted) {
-            term.clock.lock().advance(now_ms);
         }
         log.glance(|state, _| {
             term.planner

@@ -173,7 +173,6 @@ impl Member {
             } else {
                 recency
             },
-            now_ms: None,
         });
         let Answer::Orders(orders) = self.link.ask(&request).await? else {
             return Err(unexpected());

@@ -4,6 +4,7 @@
 
 mod program;
 mod reach;
+mod time;
 #[allow(dead_code)]
 #[path = "../../../consensus/tests/faults/tcp.rs"]
 mod tcp;
