@@ -149,7 +149,10 @@ impl State {
             bytes: group.bytes,
             duty,
             left: group.former.get(&node).copied().unwrap_or(0),
-            stage: group.stage,
+            stage: match group.stage {
+                Stage::Unlisted => Stage::Retired,
+                stage => stage,
+            },
             seats: group.seats.clone(),
             survivors: group.survivors.clone(),
             may_lack_saved: group.may_lack_saved(),

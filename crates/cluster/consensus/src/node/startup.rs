@@ -20,7 +20,8 @@ use crate::{Peer, Role};
 /// The wait between looks doubles from the first of these to the second.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 const MOST_PAUSE: Duration = Duration::from_secs(1);
-/// How long restored voters that could go on wait for [the rest](Survey::unheard_after_restore).
+/// How long restored voters that could go on wait for [the rest](Survey::unheard_after_restore), and any for
+/// [witnesses](Survey::unheard_witnesses).
 const RESTORE_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Whom to ask, and where.
@@ -32,7 +33,10 @@ impl Node {
         let (mut gate, mut contacts, mut pause) = (Gate::default(), Contacts::new(), LEAST_PAUSE);
         let mut held_since = None;
         let mut next_step = |gate: &mut Gate, survey: Survey| {
-            let (step, unheard) = (gate.step(&survey), survey.unheard_after_restore());
+            let (step, mut unheard) = (gate.step(&survey), survey.unheard_after_restore());
+            if unheard.is_empty() {
+                unheard = survey.unheard_witnesses();
+            }
             let is_held = !matches!(step, Step::Wait(_))
                 && !unheard.is_empty()
                 && held_since.get_or_insert_with(Instant::now).elapsed() < RESTORE_PATIENCE;
