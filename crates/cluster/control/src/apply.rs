@@ -11,6 +11,7 @@ mod jobs;
 mod nodes;
 mod pieces;
 mod recovery;
+mod shortages;
 mod volunteers;
 
 use crate::command::{Applied, Command, Outcome, Proposal, Refusal};
@@ -86,6 +87,8 @@ impl State {
                 Ok(())
             }
             Command::Purge(job, full) => self.purge(job, full),
+            Command::Short(job, node, bytes) => self.note_shortage(job, node, bytes),
+            Command::Room(job, node) => self.note_room(job, node),
             Command::SetAside(job, id) => self.set_aside(job, id),
             Command::Retain(job, id) => self.retain(job, id),
             Command::Adopt { part, first, count } => {

@@ -144,7 +144,8 @@ pub enum Command {
     /// Says that decisions may have been lost, for the time with this number. Every seat and owner is put
     /// above any that those could have made. So all nodes that have followed control before may stay.
     Recover(u32),
-    /// Removes a hidden job for good: once its time has come, or sooner for the full disk of this node.
+    /// Removes a job for good whose user has deleted it, once its time has come. The node is that of a full disk, for
+    /// which 0.4.0 did so sooner.
     Purge(JobFence, Option<NodeId>),
 
     /// Says that a huge circuit of this cost is cut into so many pieces. The first word stands.
@@ -159,7 +160,7 @@ pub enum Command {
     /// Hides a job with this ID that only nodes have: one that control has forgotten, or one whose purge may be
     /// another history's.
     SetAside(JobFence, String),
-    /// Says that a job's deletion may be another history's, so that it is named, and has a whole week.
+    /// Says that a job's deletion may be another history's, so that it is named, and stays until a user deletes it.
     Doubt(JobFence),
     /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
     Undelete(JobFence),
@@ -178,8 +179,8 @@ pub enum Command {
         /// How many the job has. Each is [forgotten](Ending::Forgotten) until a part brings it.
         count: u32,
     },
-    /// Hides a purged job with this ID again, for a node that holds it and was away from its deletion to its purge.
-    /// Unlike [`Command::SetAside`], it takes the deletion for a user's.
+    /// [`Command::SetAside`] for a purged job only, from a node that holds it and was away from its deletion to
+    /// its purge.
     Retain(JobFence, String),
     /// Tells of an earlier release's folders.
     Earlier(crate::Earlier),
@@ -205,6 +206,12 @@ pub enum Command {
         /// As in a report.
         order: (u64, u64),
     },
+
+    /// Says that a node lacks the room for a job whose user has deleted it, of which it has so many bytes. It is to
+    /// drop the logs that three others have. If most holders have said so, the job is purged.
+    Short(JobFence, NodeId, u64),
+    /// Takes that back, so that the node has its copies again.
+    Room(JobKey, NodeId),
 }
 
 /// What a command that is accepted returns.

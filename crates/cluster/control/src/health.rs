@@ -28,8 +28,10 @@ pub struct Health {
     pub lacking_zones: Vec<String>,
     /// The IDs of some hidden jobs that no user is known to have deleted.
     pub set_aside: Vec<String>,
-    /// The latest jobs that could still be had back, but for a full disk.
+    /// The latest jobs that could still be had back, but for full disks.
     pub early_purges: Vec<EarlyPurge>,
+    /// Some nodes that have dropped their copy of a deleted job for lack of room, each with that job's ID.
+    pub dropped_copies: Vec<(String, String)>,
     /// The imported groups that have a spare, each with that.
     pub spares: Vec<(GroupId, GroupId)>,
 }
@@ -82,6 +84,7 @@ impl State {
                 })
                 .cloned()
                 .collect(),
+            dropped_copies: self.dropped_copies().take(MOST_NAMED).collect(),
             spares: self.spares().collect(),
             ..Health::default()
         };
@@ -99,6 +102,7 @@ impl State {
                 let mut holders = group.seats.iter().filter(|it| {
                     self.node(it.node)
                         .is_ok_and(|it| group.bytes <= it.profile.memory_bytes)
+                        && !self.has_dropped(it.node, id)
                 });
                 let is_short = serving >= group.peers_needed()
                     && (holders.any(|it| !self.is_serving(it))

@@ -30,6 +30,7 @@ mod node;
 mod placement;
 mod planner;
 mod progress;
+mod shortage;
 mod state;
 mod tables;
 mod views;

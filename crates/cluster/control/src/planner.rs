@@ -188,7 +188,8 @@ impl Planner {
         let overdue =
             (state.jobs().iter()).flat_map(|(&key, job)| state.overdue_groups(key, job, now_ms));
         commands.extend(overdue.map(Command::Lapse));
-        let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);
+        let due = (state.hidden())
+            .filter(|it| state.is_unwanted(it.0) && it.1.deletion.purge_ms <= now_ms);
         commands.extend(due.map(|(job, _)| Command::Purge(state.job_fence(job), None)));
         commands
     }

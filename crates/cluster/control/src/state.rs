@@ -203,8 +203,9 @@ impl State {
     /// Whether a machine that has nothing of `group` could take one of its seats.
     pub(crate) fn has_heir(&self, group: &Group) -> bool {
         let machine = |node: NodeId| &self.nodes()[&node].profile.machine;
-        let mut able = self.nodes().values().filter(|it| it.takes_seats());
-        able.any(|new| {
+        let mut able = (self.nodes().iter())
+            .filter(|(id, it)| it.takes_seats() && !self.lacks_room_for(**id, group));
+        able.any(|(_, new)| {
             group
                 .log_holders()
                 .all(|it| *machine(it) != new.profile.machine)

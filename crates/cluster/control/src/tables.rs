@@ -61,7 +61,10 @@ pub(crate) struct Tables {
 
 /// What a snapshot of 0.4.0 lacks. Such a snapshot stands for the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    /// For each hidden job, its holders that lack the room for it.
+    pub shortages: BTreeMap<JobKey, BTreeMap<NodeId, crate::shortage::Shortage>>,
+}
 
 impl Tables {
     pub fn circuits(&self) -> impl Iterator<Item = (CircuitId, &Circuit)> {

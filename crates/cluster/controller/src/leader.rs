@@ -142,10 +142,7 @@ async fn decide(
         }
         let mut successor = None;
         let (batch, is_tick_due) = {
-            let voters = Some(status.borrow())
-                .filter(still_leads)?
-                .voters
-                .clone();
+            let voters = Some(status.borrow()).filter(still_leads)?.voters.clone();
             let view = view.borrow();
             let (state, now_ms) = (&view.as_ref()?.state.0, term.now_ms());
             let mut batch = Batch::of(state, term, waiting);

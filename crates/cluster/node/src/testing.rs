@@ -58,10 +58,10 @@ pub async fn delete_job(client: &Client, job: &str) {
     purge_job(client, job).await;
 }
 
-/// Has the deleted `job` purged, as a full disk would.
-pub async fn purge_job(client: &Client, job: &str) {
-    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(job).await else {
-        panic!("{job} is not hidden");
+/// Has the hidden job `id` purged, as full disks on all of its holders would.
+pub async fn purge_job(client: &Client, id: &str) {
+    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(id).await else {
+        panic!("{id} is not hidden");
     };
     let overview = client.control().overview().await.expect("control answers");
     // No client's key may ask for that.
@@ -70,11 +70,19 @@ pub async fn purge_job(client: &Client, job: &str) {
         let control = network.control.clone();
         Client::new(Connections::new(Some(network), control), None)
     });
-    apply(
-        as_node.as_ref().unwrap_or(client),
-        Command::Purge(job, Some(overview.nodes[0].0)),
-    )
-    .await;
+    let short = (overview.nodes.iter()).map(|it| Command::Short(job, it.0, 0));
+    let commands = Vec::from_iter([Command::Delete(job)].into_iter().chain(short));
+    let control = as_node.as_ref().unwrap_or(client).control();
+    // A job that only nodes had has no holders until it is adopted.
+    for _ in 0..300 {
+        (control.propose(commands.clone()).await).expect("control answers");
+        let fate = control.fate(id).await;
+        if fate != Ok(regraft_control::Fate::Hidden(job)) {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    panic!("{id} is not purged");
 }
 
 async fn apply(client: &Client, command: Command) {

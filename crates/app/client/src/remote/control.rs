@@ -131,8 +131,8 @@ pub async fn undelete(client: &Client, id: &str) -> anyhow::Result<bool> {
             Fate::Hidden(job) => job,
             Fate::Listed(_) | Fate::Forgotten(_) => return Ok(false),
             Fate::Purged(None) => bail!("job {id} has been purged, so it cannot be had back"),
-            Fate::Purged(Some(node)) => {
-                bail!("job {id} was purged early, since the disk of {node} was short of room")
+            Fate::Purged(Some(nodes)) => {
+                bail!("job {id} was purged early, since {nodes} ran short of room")
             }
             Fate::Unknown => {
                 bail!("there is no job {id}, and none was deleted in the last seven days")

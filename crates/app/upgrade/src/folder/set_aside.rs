@@ -49,7 +49,9 @@ impl OldFolder {
         let aside = self.path.join(FOLDER);
         let [groups, libraries] = [GROUPS_FOLDER, "libraries"].map(|it| self.path.join(it));
         let mut paths = paths_in(&aside)?;
-        paths.retain(|it| !(it.extension()).is_some_and(|it| it.to_string_lossy().starts_with(SHORTER)));
+        paths.retain(|it| {
+            !(it.extension()).is_some_and(|it| it.to_string_lossy().starts_with(SHORTER))
+        });
         for path in &paths {
             let home = if path.is_dir() { &groups } else { &libraries };
             let target = home.join(path.file_name().expect("it is in a folder"));

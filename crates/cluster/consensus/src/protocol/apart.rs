@@ -76,7 +76,8 @@ impl Survey {
 
     fn is_among_strangers(&self, node: NodeId, entry: LogId) -> bool {
         self.ballot(node, entry).is_some_and(|it| {
-            it.against > it.in_favour || (it.strangers > LOST_DISKS && 2 * it.strangers >= it.voters)
+            it.against > it.in_favour
+                || (it.strangers > LOST_DISKS && 2 * it.strangers >= it.voters)
         })
     }
 

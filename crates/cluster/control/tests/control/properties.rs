@@ -258,9 +258,9 @@ fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
         for _ in 0..60 {
             let job = fleet.state.job_fence(*rng.choice(&jobs).unwrap());
             let node = one_of(&mut rng, fleet.live().into_iter());
-            let command = match rng.u32(..10) {
-                0 => Command::Purge(job, node),
-                1..5 => Command::Delete(job),
+            let command = match rng.u32(..12) {
+                0..3 => Command::Short(job, node.unwrap(), 0),
+                3..7 => Command::Delete(job),
                 _ => Command::Undelete(job),
             };
             // One that has changed nothing could do so when it comes again, as if it were the first time.

@@ -4,10 +4,10 @@
 
 mod program;
 mod reach;
-mod time;
 #[allow(dead_code)]
 #[path = "../../../consensus/tests/faults/tcp.rs"]
 mod tcp;
+mod time;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

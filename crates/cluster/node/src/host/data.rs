@@ -334,11 +334,6 @@ impl DataFolder {
             && reserve::is_ample(&self.path, self.stopwatch.time(free_bytes))
     }
 
-    /// Whether its disk has too little room to keep deleted jobs.
-    pub fn is_short_of_room(&self) -> bool {
-        !self.stopwatch.has_stalled() && self.stopwatch.time(|| reserve::is_short(&self.path))
-    }
-
     /// The IDs in the file `undelete`, if there is one.
     pub fn jobs_to_undelete(&self) -> io::Result<Option<Vec<String>>> {
         jobs_to_undelete(&self.path)

@@ -66,6 +66,8 @@ pub(super) struct Membership {
     /// The nodes that have said that they were refused, each with how often it had joined by then.
     refused: Mutex<BTreeMap<crate::NodeName, Option<u64>>>,
     is_full: AtomicBool,
+    /// As in its last orders.
+    shortages: Mutex<BTreeMap<regraft_control::JobKey, u64>>,
     wants_whole_orders: Notify,
     is_leaving: Notify,
 }
@@ -83,6 +85,7 @@ impl Membership {
             may_take_log: AtomicBool::new(false),
             refused: Mutex::default(),
             is_full: AtomicBool::new(false),
+            shortages: Mutex::default(),
             wants_whole_orders: Notify::new(),
             is_leaving: Notify::new(),
         }
@@ -154,6 +157,11 @@ impl Host {
     /// For its replicas' reports, once it has joined. It has the node's ID.
     pub fn reporter(&self) -> Option<Reporter> {
         self.0.membership.reporter.lock().clone()
+    }
+
+    /// See [`Assignment::shortages`](regraft_control::Assignment::shortages).
+    pub(super) fn shortages(&self) -> BTreeMap<regraft_control::JobKey, u64> {
+        self.0.membership.shortages.lock().clone()
     }
 
     /// Has the next orders be whole, and [confirmed](regraft_controller::Recency) after this call.

@@ -93,7 +93,10 @@ impl Host {
     fn any_holder(&self, tenure: &Tenure) -> NodeName {
         let absent = self.client().absent(&tenure.spec);
         // A link that is down stays so until it is tried.
-        let weight = |node: &NodeName| if absent.contains(node) { 1 } else { 20 };
+        let weight = |node: &NodeName| match absent.contains(node) || node == self.name() {
+            true => 1,
+            false => 20,
+        };
         let node = tenure.spec.replicas.choose_weighted(&mut rng(), weight);
         node.expect("only an abandoned group has no seat").clone()
     }

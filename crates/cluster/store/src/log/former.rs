@@ -10,7 +10,9 @@ use super::Log;
 use crate::frame::invalid;
 use crate::message::Entry;
 use crate::vector::Vector;
-use crate::{Batch, Record, BlobId, ClusterTag, Disk, Generations, GroupId, Libraries, Request, Response};
+use crate::{
+    Batch, BlobId, ClusterTag, Disk, Generations, GroupId, Libraries, Record, Request, Response,
+};
 
 /// A page of a [`FormerLog`], for [`Request::Adopt`].
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -190,12 +190,13 @@ fn on_spares(survey: &Survey) -> Option<Advice> {
     })
 }
 
-/// The deletions that no user has asked for, and those that a full disk has made final.
+/// The deletions that no user has asked for, and what full disks have done to the others.
 fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
     let set_aside = Some(&health.set_aside).filter(|it| !it.is_empty()).map(|ids| {
         format!(
-            "after an upgrade, a restore or a recovery, these jobs count as deleted, and will be purged within \
-             seven days. Run `cluster undelete` for any that you miss, and `cluster delete` for the rest: {}",
+            "after an upgrade, a restore, a recovery or a node's long absence, these jobs are hidden, and no user \
+             is known to have deleted them. They stay until you run `cluster undelete` for any that you miss, and \
+             `cluster delete` for the rest: {}",
             ids.join(", ").escape_debug()
         )
     });
@@ -208,11 +209,21 @@ fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
     }
     let purges = purges.into_iter().map(|(node, ids)| {
         format!(
-            "{node} was short of room, so these deleted jobs were purged early: {}",
+            "{node} ran short of room, so these deleted jobs were purged early: {}",
             ids.join(", ").escape_debug()
         )
     });
-    set_aside.into_iter().chain(purges).map(remark)
+    let mut dropped = BTreeMap::<_, Vec<_>>::new();
+    for (node, id) in &health.dropped_copies {
+        dropped.entry(node).or_default().push(id.as_str());
+    }
+    let dropped = dropped.into_iter().map(|(node, ids)| {
+        format!(
+            "{node} lacks the room for these deleted jobs, so they have a copy less until it has more: {}",
+            ids.join(", ").escape_debug()
+        )
+    });
+    (set_aside.into_iter().chain(purges).chain(dropped)).map(remark)
 }
 
 fn on_shortness(survey: &Survey, report: &Report) -> Option<Advice> {
@@ -292,7 +303,9 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
     for group in survey.groups.values() {
         let is_empty = |it: &GroupStatus| match group.kind {
             Kind::Files => it.version == 0 && group.stage != Stage::Placed,
-            Kind::Region(_) => it.input_cost.is_none() && group.stage != Stage::Placed,
+            Kind::Region(_) => {
+                it.input_cost.is_none() && !matches!(group.stage, Stage::Placed | Stage::Unlisted)
+            }
             Kind::Bare => it.input_cost.is_none() && marks.contains_key(&group.group),
         };
         // Five new disks never catch up.
@@ -303,7 +316,7 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             let is_new = seat.generation > 0 && !seat.is_serving;
             replica.is_some_and(|it| {
                 is_empty(it)
-                    && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held == 0)
+                    && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held_records == 0)
             })
         };
         if !group.seats.is_empty() && group.seats.iter().all(is_blank) && !is_unused(survey, group)

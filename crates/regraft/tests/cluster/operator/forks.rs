@@ -660,14 +660,14 @@ fn nor_does_the_very_folder_of_a_copy_among_two_restored_backups() {
 
 /// No file shows that the last is not the one that has run meanwhile, as with a snapshot of a volume.
 #[test]
-fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only_down() {
+fn a_node_sets_jobs_aside_whose_purge_it_has_missed_or_has_followed_on_another_folder() {
     let cluster = Cluster::new(4);
     let (missed, doubtful) = (cluster.create_pairs(1), cluster.create_pairs(2));
     let nodes = nodes(&cluster);
     cluster.kill("node3");
     delete_in(&cluster, missed.field("job"), true);
     up(&cluster);
-    assert!(!is_set_aside(&cluster, missed.field("job")));
+    assert!(is_set_aside(&cluster, missed.field("job")));
     cluster.purge(missed.field("job"));
     eventually("it is removed", || !missed.folder("node3").exists());
 

@@ -39,6 +39,13 @@ const STEPS: &str = r#"
         done
         false
     }
+    soon() {
+        for attempt in $(seq 600); do
+            if eval "$1"; then return; fi
+            sleep 0.1
+        done
+        false
+    }
     await_no_space() { until ask status --json | grep -q 'no space'; do kill -0 $alone; done; }
 "#;
 
@@ -102,10 +109,10 @@ fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
 }
 
 #[test]
-fn a_disk_that_runs_short_purges_the_oldest_deleted_job_and_says_so() {
+fn a_disk_that_runs_short_drops_only_its_own_copy_until_it_has_room() {
     run(r#"
         place node0 small
-        up 3
+        up 5
         older=$(create in.qasm)
         group=$(newest_group)
         newer=$(create in.qasm)
@@ -115,10 +122,40 @@ fn a_disk_that_runs_short_purges_the_oldest_deleted_job_and_says_so() {
         test -d "$group"
 
         head -c 19M /dev/zero > "$group/filler"
-        until ask status | grep "node0 was short of room.*$older"; do sleep 0.1; done
-        while test -d "$group"; do sleep 0.1; done
-        ask cluster undelete "$older" 2>&1 | grep 'purged early, since the disk of node0'
+        soon 'ask status | grep "node0 lacks the room.*$older" && ! test -d "$group"'
+        ask status --wait 1m
+        test "$(ls small/groups | wc -l) $(ls D/node1/data/groups | wc -l)" = "1 2"
+        ask cluster undelete "$older"
+        ask status --wait 1m
+        test -s "$group/log"
+
+        head -c 19M /dev/zero > small/filler
+        soon 'test "$(ls small/groups | wc -l)" = 1'
+        rm small/filler
+        soon 'test "$(ls small/groups | wc -l)" = 2'
         ask cluster undelete "$newer"
+        ask status --wait 1m
+    "#);
+}
+
+#[test]
+fn a_deleted_job_is_purged_early_once_most_disks_run_short_and_status_says_so() {
+    run(r#"
+        mount_small second
+        place node0 small
+        place node1 second
+        up 3
+        job=$(create in.qasm)
+        group=$(newest_group)
+        ask cluster delete "$job"
+        ask status --wait 1m
+
+        head -c 19M /dev/zero > small/filler
+        sleep 2
+        test -d "$group"
+        head -c 19M /dev/zero > second/filler
+        soon 'ask status | grep -E "node[01], node[01] ran short of room.*$job" && ! test -d "$group"'
+        ask cluster undelete "$job" 2>&1 | grep 'purged early, since node'
         ask status --wait 1m
     "#);
 }
@@ -400,7 +437,7 @@ fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
     run(r#"
         place node0 small
         "$0" generate --gates 2M --shape non-repeating --out large.qasm
-        up 3
+        up 4
         job=$(create large.qasm --timeout 2m)
         crash node0
         rm "$(newest_group)/log"
