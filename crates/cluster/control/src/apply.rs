@@ -3,6 +3,7 @@
 //! Each voter replays from a snapshot of its own, so an entry must do for ever what it first did. A rule that has
 //! changed asks [`State::follows_first_rules`], and keeps its old effect for an old entry.
 
+mod absences;
 mod adoptions;
 mod circuits;
 mod deletions;
@@ -62,6 +63,7 @@ impl State {
         tables.now_ms = tables.now_ms.max(now_ms);
         tables.version.proposals = tables.version.proposals.saturating_add(1);
         let outcomes = commands.into_iter().map(|it| self.execute(it)).collect();
+        self.tidy_absences();
         self.is_replaying_v1 = false;
         outcomes
     }
@@ -97,7 +99,9 @@ impl State {
             Command::Doubt(job) => self.doubt(job),
             Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),
-            Command::Remove(node) => self.remove_node(node),
+            Command::Remove(node) => self.remove_unheard(node),
+            Command::GiveUp(node, starts) => self.give_up(node, starts),
+            Command::Forfeit(group, node) => self.forfeit(group, node),
             Command::Forget(node, starts) => self.forget(node, starts),
             Command::Place(group, nodes) => self.place(group, &nodes),
             Command::Reseat {
@@ -127,7 +131,7 @@ impl State {
                 group,
                 generation,
                 nodes,
-            } => self.succeed(group, generation, &nodes),
+            } => (self.succeed(group, generation, &nodes)).and_then(|()| self.write_off(group)),
             Command::Upload(circuit, input) => self.upload(circuit, input),
             Command::SkipTo(at_ms) => {
                 self.skip_to(at_ms);
@@ -146,6 +150,7 @@ impl State {
             Command::Abandon(fence, group) => self.abandon(fence, group),
             Command::Split(fence, cost, count) => self.split(fence, cost, count),
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
+            Command::Postpone(fence, groups) => self.postpone(fence, groups),
             Command::Resign(fence) => self.resign(fence),
             Command::Improve(fence, best) => self.improve(fence, best),
             Command::Retract(fence, best) => self.retract(fence, &best),

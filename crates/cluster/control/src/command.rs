@@ -212,6 +212,13 @@ pub enum Command {
     Short(JobFence, NodeId, u64),
     /// Takes that back, so that the node has its copies again.
     Room(JobKey, NodeId),
+
+    /// Gives a circuit up until these groups wait for no absent holder. It has no owner meanwhile.
+    Postpone(Fence, Vec<GroupId>),
+    /// Has no running circuit wait for a node, if it still has this count of starts. It counts as down until it is heard.
+    GiveUp(NodeId, u64),
+    /// Says that a node has come to a group with no log of it.
+    Forfeit(GroupId, NodeId),
 }
 
 /// What a command that is accepted returns.

@@ -40,8 +40,8 @@ pub struct Health {
 const GATES_A_CORE: u64 = 1_300;
 
 /// The cores that the unfinished circuits of `job` can use. One with no round yet is taken to be of average size.
-fn wanted_cores(job: &Job) -> u64 {
-    if job.finished_ms.is_some() || job.stopped_ms.is_some() {
+fn wanted_cores(job: &Job, now_ms: u64) -> u64 {
+    if job.finished_ms.is_some() || job.deadline_ms() <= now_ms {
         return 0;
     }
     let gates = |circuit: &Circuit| {
@@ -59,7 +59,11 @@ fn wanted_cores(job: &Job) -> u64 {
 impl State {
     /// How many cores the running jobs can keep busy.
     pub fn wanted_cores(&self) -> u64 {
-        self.jobs().values().map(wanted_cores).sum()
+        (self
+            .jobs()
+            .values()
+            .map(|it| wanted_cores(it, self.now_ms())))
+        .sum()
     }
 
     /// How the groups stand.

@@ -13,6 +13,7 @@
 //! [`State::apply`] only checks and records. Every choice, such as a group's nodes, is made on the
 //! leader and spelt out in its command, so a later release may choose otherwise and still replay the log.
 
+mod absence;
 mod adoption;
 mod apply;
 mod assignment;
@@ -35,6 +36,7 @@ mod state;
 mod tables;
 mod views;
 
+pub use absence::Absence;
 pub use adoption::{Adoption, FoundGroup};
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings, WARDENS};

@@ -179,7 +179,7 @@ impl Planner {
             commands.extend(self.forgotten_nodes(state, now_ms).map(Command::Remove));
         }
         let expired = state.jobs().iter().filter(|&(&key, job)| {
-            let times = job.finished_ms.zip(state.keep_ms(key));
+            let times = (self.progress.finished_ms(key, job)).zip(state.keep_ms(key));
             times.is_some_and(|(finished_ms, keep_ms)| {
                 now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
             })

@@ -37,4 +37,6 @@ pub enum Holdup {
     CutOff(String, Vec<String>),
     #[error("it needs replicas on {}, which are down or catching up", .0.join(", "))]
     NoReplicas(Vec<String>),
+    #[error("it waits for {}, which are away and may alone have a part of it", .0.join(", "))]
+    Absent(Vec<String>),
 }

@@ -5,6 +5,7 @@
 
 mod crashes;
 mod intake;
+mod postponing;
 mod results;
 mod schedule;
 mod splitting;

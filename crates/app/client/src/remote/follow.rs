@@ -84,6 +84,8 @@ struct Heard {
     round_trip: Option<Duration>,
     /// When a circuit was last sent, opened or found better, in the command's time.
     advanced: Duration,
+    /// Whether the job is over, but for circuits that cannot go on.
+    is_postponed: bool,
 }
 
 impl Heard {
@@ -137,6 +139,7 @@ impl<'a> Following<'a> {
                 finish_at: now,
                 round_trip: None,
                 advanced: standing.elapsed(),
+                is_postponed: false,
             }),
             groups: Mutex::new(vec![BTreeMap::new(); count]),
             unlocated: Mutex::default(),
@@ -284,7 +287,7 @@ impl<'a> Following<'a> {
 
     fn take(&self, news: JobNews, took: Duration) {
         let (mut heard, mut schedule) = (self.heard.lock(), self.schedule.lock());
-        heard.at = Instant::now();
+        (heard.at, heard.is_postponed) = (Instant::now(), news.summary.is_postponed);
         heard.note_round_trip(took);
         self.standing.show(&news.summary);
         let now_s = self.standing.elapsed().as_secs_f64();
@@ -365,7 +368,7 @@ impl<'a> Following<'a> {
 
         let silence = heard.at.elapsed();
         let least = match is_stopping.then(|| heard.finish_at.elapsed()) {
-            _ if self.standing.fault.get().is_some() => Urgency::Over,
+            _ if self.standing.fault.get().is_some() || heard.is_postponed => Urgency::Over,
             Some(waited)
                 if waited >= stopping_time(self.upload.inputs.first().map_or(0, |it| it.gates)) =>
             {
@@ -397,7 +400,11 @@ impl<'a> Following<'a> {
                 left_s if left_s <= lead_s && silence >= SILENCE => Urgency::Near,
                 _ => Urgency::Far,
             };
-            let urgency = urgency.min(most).max(without_control).max(least);
+            let mut urgency = urgency.min(most).max(without_control).max(least);
+            // Its last owner has left a copy.
+            if matches!(progress.borrow().holdup, Some(Holdup::Absent(_))) {
+                urgency = urgency.max(Urgency::Late);
+            }
             progress.send_if_modified(|it| {
                 let has_risen = urgency > it.urgency;
                 it.urgency = it.urgency.max(urgency);

@@ -167,6 +167,9 @@ impl State {
         })?;
         // So one epoch of a circuit is one process.
         self.depose(id);
+        if !self.follows_first_rules() {
+            self.note_restart(id);
+        }
         if is_same {
             return Ok(());
         }

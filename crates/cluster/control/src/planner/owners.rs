@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::Planner;
-use super::progress::lack_of_replicas;
+use super::progress::{absence, lack_of_replicas};
 use crate::command::{Command, Fence};
 use crate::deletion::RETENTION_MS;
 use crate::ids::{CircuitId, NodeId};
-use crate::job::Ending;
+use crate::job::{Ending, Job};
 use crate::progress::Holdup;
 use crate::state::State;
 
@@ -76,10 +76,11 @@ struct SteadyRoom {
 
 impl SteadyRoom {
     fn of(state: &State, nodes: &[Candidate]) -> Self {
-        let jobs = state.jobs().values().filter(|it| it.finished_ms.is_none());
+        let is_running = |it: &&Job| it.finished_ms.is_none() && state.now_ms() < it.deadline_ms();
+        let jobs = state.jobs().values().filter(is_running);
         // Most circuits may have yet to be uploaded.
         let gates = jobs.fold(0, |sum, it| it.submission.gates.saturating_add(sum));
-        let inputs = state.index.running.iter();
+        let inputs = (state.index.running.iter()).filter(|&&it| state.postponed_for(it).is_empty());
         let inputs = inputs.filter_map(|&it| state.circuit(it).ok()?.input);
         let all_bytes = (inputs.map(|it| it.owner_bytes).sum::<u64>())
             .max(gates.saturating_mul(OWNER_BYTES_PER_GATE));
@@ -155,7 +156,10 @@ pub(super) fn plan(
             bytes,
             hindrance,
         };
-        if let Some(owner) = circuit.owner.filter(is_at_work) {
+        if let Some(holdup) = absence(state, id, now_ms) {
+            (decisions.commands).extend(circuit.owner.map(|_| Command::Resign(fence)));
+            decisions.holdups.push((id, holdup));
+        } else if let Some(owner) = circuit.owner.filter(is_at_work) {
             match planner.progress.hindrance(state, (owner, id), now_ms) {
                 Some(it) if planner.progress.may_move(id, now_ms) => {
                     vacancies.push(vacancy(Some(it)))

@@ -1,5 +1,6 @@
 //! Control, with stand-ins for the nodes that it directs.
 
+mod absences;
 mod adoptions;
 mod board;
 mod circuits;

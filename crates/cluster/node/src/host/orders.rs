@@ -72,7 +72,14 @@ impl Host {
             if holding.duty != Duty::Discard && slots.deleted.remove(&id) {
                 slots.groups.entry(id).and_modify(|it| it.is_purged = false);
             }
+            if !is_older && !slots.groups.contains_key(&id) && holding.kind != Kind::Bare {
+                slots.forfeits.push(id);
+                self.0.has_reports.notify_one();
+            }
             self.take_tenure(slots, tenure, source, head_start);
+            if let (Duty::Serve(seat), Some(slot)) = (holding.duty, slots.groups.get_mut(&id)) {
+                slot.owes_word = holding.seats[seat.index()].has_restarted();
+            }
         }
         if orders.is_whole {
             let slots = &mut *self.0.slots.lock();

@@ -64,7 +64,7 @@ impl Slot {
             return None;
         }
         match word {
-            Word::Whole => self.tenure.is_behind.then_some(word),
+            Word::Whole => (self.tenure.is_behind || self.owes_word).then_some(word),
             Word::Behind => (!self.tenure.is_behind).then_some(word),
             // The orders do not show it, and the holders that serve may go at any time.
             Word::Waiting => {
@@ -91,7 +91,9 @@ impl Host {
             let Some(reporter) = self.reporter() else {
                 continue;
             };
-            let mut commands = Vec::new();
+            let forfeits = self.0.slots.lock().forfeits.clone();
+            let forfeit = |&id| Command::Forfeit(id, reporter.node());
+            let mut commands = Vec::from_iter(forfeits.iter().map(forfeit));
             {
                 let (slots, earlier) = (&mut *self.0.slots.lock(), std::mem::take(&mut told));
                 for (&id, slot) in &mut slots.groups {
@@ -108,8 +110,12 @@ impl Host {
                 let release = |(id, left)| Command::Release(id, reporter.node(), left);
                 commands.extend(slots.releases.drain(..).map(release));
             }
+            let mut is_told = true;
             for commands in commands.chunks(MOST_AT_ONCE) {
-                let _or_overtaken = self.client().control().propose(commands.into()).await;
+                is_told &= (self.client().control().propose(commands.into()).await).is_ok();
+            }
+            if is_told {
+                self.0.slots.lock().forfeits.drain(..forfeits.len());
             }
         }
     }

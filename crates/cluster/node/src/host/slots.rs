@@ -25,6 +25,8 @@ pub(super) struct Slots {
     pub unmentioned: std::collections::BTreeSet<GroupId>,
     /// Those whose logs are gone, each with the number for its release, until control has been told.
     pub releases: Vec<(GroupId, u64)>,
+    /// Those of its first orders that it has no log of, until control has been told.
+    pub forfeits: Vec<GroupId>,
     /// The peers whose return is being watched for.
     pub watched: HashSet<NodeName>,
     /// Whether no log may be written.
@@ -86,6 +88,8 @@ pub(super) struct Slot {
     pub waited: Duration,
     /// Since when it has been seen to lack saved records.
     pub lacking_since: Option<Instant>,
+    /// Whether control waits to hear that it has [caught up again](regraft_control::Holder::has_restarted).
+    pub owes_word: bool,
 }
 
 impl Slot {
@@ -101,6 +105,7 @@ impl Slot {
             saved: None,
             waited: Duration::ZERO,
             lacking_since: None,
+            owes_word: false,
         }
     }
 

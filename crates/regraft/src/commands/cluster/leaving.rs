@@ -103,6 +103,12 @@ pub async fn remove(client: &Client, name: &NodeName) -> anyhow::Result<()> {
         .iter()
         .any(|it| it == name.as_str())
     {
+        // Its seats cannot move while a group has no replica left, and no circuit is to wait for it meanwhile.
+        let standing = overview(client).await?;
+        if let Some(found @ (id, node)) = member(&standing, name).filter(|it| !it.1.is_up()) {
+            check_heirs(&standing, found)?;
+            let _or_it_is_back = propose(client, Command::GiveUp(*id, node.starts)).await?;
+        }
         match propose(client, Command::Remove(drain(client, name).await?)).await? {
             Ok(_) => break,
             // It has come back, with logs to merge or on another folder.

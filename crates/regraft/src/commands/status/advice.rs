@@ -319,7 +319,11 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
                     && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held_records == 0)
             })
         };
-        if !group.seats.is_empty() && group.seats.iter().all(is_blank) && !is_unused(survey, group)
+        if group.may_lack_saved {
+            doubts.insert(&group.job_id, group.group);
+        } else if !group.seats.is_empty()
+            && group.seats.iter().all(is_blank)
+            && !is_unused(survey, group)
         {
             losses.insert(
                 &group.job_id,
@@ -335,8 +339,6 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
                     group.group
                 ),
             );
-        } else if group.may_lack_saved {
-            doubts.insert(&group.job_id, group.group);
         }
     }
     doubts.retain(|job, _| !losses.contains_key(job));

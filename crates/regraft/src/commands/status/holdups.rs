@@ -39,6 +39,9 @@ fn on_job(survey: &Survey, job: &JobSummary) -> Vec<Advice> {
             Holdup::Stalled(..) => "mend it, or add a node",
             Holdup::CutOff(..) => "mend those links, or add a node",
             Holdup::NoReplicas(_) => "start those nodes",
+            Holdup::Absent(_) => {
+                "start them with their data. To give up what they alone have, run `cluster remove` for each"
+            }
         };
         let (id, name) = (id.escape_debug(), name.escape_debug());
         let text = format!("job {id} is held up by {name}{others}: {holdup}; {remedy}");

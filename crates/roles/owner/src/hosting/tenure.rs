@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::Node;
 use super::crashes::{Deaths, Marks};
 use super::intake::{Dossier, JobCache};
+use super::postponing::Postponed;
 use super::results::Work;
 use super::schedule::{self, Load};
 use super::splitting::Splitting;
@@ -61,6 +62,8 @@ pub(super) struct Tenure {
     pub is_stopped: AtomicBool,
     /// Whether its deadline is that of a stopped job.
     pub is_interrupted: AtomicBool,
+    /// Whether the last attempt that it has [insisted](Tenure::insist) on has failed.
+    pub waits_for_store: AtomicBool,
     pub moments: watch::Sender<Moments>,
     load: Mutex<Load>,
     files: OnceLock<FileGroup>,
@@ -84,6 +87,7 @@ impl Tenure {
             fence,
             is_stopped: AtomicBool::new(false),
             is_interrupted: AtomicBool::new(false),
+            waits_for_store: AtomicBool::new(false),
             moments: watch::Sender::new(Moments {
                 search_end: due,
                 settled_by: due,
@@ -227,7 +231,9 @@ impl Tenure {
     ) -> anyhow::Result<T> {
         let mut first_failure = None;
         loop {
-            let cause = match attempt().await {
+            let outcome = attempt().await;
+            self.waits_for_store.store(outcome.is_err(), Relaxed);
+            let cause = match outcome {
                 Ok(value) => return Ok(value),
                 Err(cause) => cause.into(),
             };
@@ -252,28 +258,34 @@ impl Tenure {
         if let Some(work) = self.work.lock().take() {
             work.discard();
         }
-        let ending =
-            match outcome.unwrap_or_else(|panic| Err(anyhow!("a bug in its owner: {panic}"))) {
-                Ok(ending) => ending,
-                // The next orders say the same.
-                Err(cause)
-                    if matches!(
-                        cause.downcast_ref(),
-                        Some(Refusal::Finished | Refusal::NoSuchJob)
-                    ) =>
-                {
-                    return;
-                }
-                Err(cause) if self.may_another_succeed(&cause) => {
-                    tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
-                    sleep(RESIGNING).await;
-                    return drop(commit(&self.node.client, Command::Resign(self.fence)).await);
-                }
-                Err(cause) => {
-                    let reason = format!("{cause:#}");
-                    Ending::Failed(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
-                }
-            };
+        let ending = match outcome
+            .unwrap_or_else(|panic| Err(anyhow!("a bug in its owner: {panic}")))
+        {
+            Ok(ending) => ending,
+            // The next orders say the same.
+            Err(cause)
+                if matches!(
+                    cause.downcast_ref(),
+                    Some(Refusal::Finished | Refusal::NoSuchJob)
+                ) =>
+            {
+                return;
+            }
+            Err(ref cause) if let Some(Postponed(groups)) = cause.downcast_ref() => {
+                tracing::warn!(circuit = ?self.fence.circuit, "a circuit is postponed: {cause:#}");
+                let postpone = Command::Postpone(self.fence, groups.clone());
+                return drop(commit(&self.node.client, postpone).await);
+            }
+            Err(cause) if self.may_another_succeed(&cause) => {
+                tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
+                sleep(RESIGNING).await;
+                return drop(commit(&self.node.client, Command::Resign(self.fence)).await);
+            }
+            Err(cause) => {
+                let reason = format!("{cause:#}");
+                Ending::Failed(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
+            }
+        };
         // The orders that follow `Finish` end this task, and the copy must be saved all the same.
         spawn(self.finish(ending));
     }
@@ -297,7 +309,8 @@ impl Tenure {
         let is_successor = epoch > FIRST_EPOCH;
         let mut inherited = None;
         if is_successor {
-            let notes = self.insist(|| files.notes()).await?;
+            let notes = self.insist(|| files.notes());
+            let notes = self.unless_postponed(stored.group, notes).await?;
             inherited = Notes::from_iter(notes.clone())
                 .circuits
                 .remove(&circuit.place)
@@ -310,7 +323,8 @@ impl Tenure {
             }
             Deaths::of(&notes, circuit.place).wait_out(&self).await?;
         }
-        let manifest = self.insist(|| files.input(stored.manifest)).await?;
+        let manifest = self.insist(|| files.input(stored.manifest));
+        let manifest = self.unless_postponed(stored.group, manifest).await?;
         let (path, marks) = (
             manifest.path.clone(),
             Marks::new(is_successor.then(|| files.clone()), &self),
@@ -323,11 +337,10 @@ impl Tenure {
             marks,
             inherited,
         };
-        let (recipe, began) = (
-            self.recipe(&dossier).await.context(path.clone())?,
-            Instant::now(),
-        );
-        let lowered = Box::pin(self.lower(&dossier, &recipe))
+        let recipe = self.unless_postponed(stored.group, self.recipe(&dossier));
+        let (recipe, began) = (recipe.await.context(path.clone())?, Instant::now());
+        let lowered = Box::pin(self.lower(&dossier, &recipe));
+        let lowered = (self.unless_postponed(stored.group, lowered))
             .await
             .context(path.clone())?;
         if lowered.input.is_huge() {

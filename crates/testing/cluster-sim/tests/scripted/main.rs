@@ -1,5 +1,6 @@
 //! Simulated clusters in which a chosen fault strikes at a chosen moment.
 
+mod absences;
 mod cuts;
 mod deadlines;
 mod deletions;

@@ -7,6 +7,7 @@ use regraft_owner::{CouplingChoice, LayoutChoice, Recipe};
 use regraft_simulator::elapsed;
 use tokio::time::{sleep, sleep_until};
 
+use crate::absences::{ending, give_up};
 use crate::losses::{lose, run_apart};
 use crate::script::{JOB, run, seconds};
 
@@ -25,7 +26,12 @@ fn a_circuit_is_searched_on_though_all_five_replicas_of_a_group_die() {
             };
             let (report, reported) = tokio::try_join!(script.optimize(36_000.0, regions), strike)?;
             let result = &report.circuits[0];
-            assert!(!result.stale && result.after.cost() < reported);
+            assert!(result.stale && result.after.cost() < reported);
+            let first = script.gained().await.rounds[0].new[0].group;
+            give_up(&script, &script.replicas(first).await?).await?;
+            let last = ending(&script).await?;
+            assert!(!last.stale && last.incomplete, "{last:?}");
+            assert!(last.after.cost() <= result.after.cost());
             Ok(())
         });
     }

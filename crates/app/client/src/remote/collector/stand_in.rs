@@ -123,7 +123,7 @@ impl StandIn {
         let follow = async {
             following.replay(rounds, best).await?;
             following.glance_at_all().await;
-            following.look_at_all().await;
+            let _it_is_stale_anyway = following.look_at_all().await;
             following.end_at(&[]).await
         };
         let followed = follow.await;

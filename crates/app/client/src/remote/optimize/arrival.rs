@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use regraft_control::{Ending, Stored};
+use regraft_control::{Ending, Holdup, Stored};
 use regraft_job::stored::{FileGroup, Note, Notes};
 use regraft_report::{Part, StopReason};
 use tokio::sync::watch;
@@ -163,6 +163,10 @@ impl<'a> Race<'a> {
             let mut notes = Notes::from_iter(group.notes().await?);
             let notes = notes.circuits.entry(circuit.place).or_default();
             let best = best_so_far(&upload.client, (circuit, group), notes).await;
+            let left = notes
+                .best
+                .filter(|_| matches!(self.progress().holdup, Some(Holdup::Absent(_))));
+            let best = best.or_else(|cause| left.ok_or(cause));
             (notes.ending.take())
                 .map_or_else(|| best.map(|it| Ending::Stale(it.cost, it.files)), Ok)
         };

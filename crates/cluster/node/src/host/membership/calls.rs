@@ -119,6 +119,7 @@ fn is_for_clients(command: &Command) -> bool {
             | Finish(Fence { epoch: 0, .. }, _)
             | Drain(..)
             | Remove(..)
+            | GiveUp(..)
             | Recover(..)
     )
 }

@@ -46,19 +46,50 @@ impl Work {
     }
 
     /// An earlier owner's copy is the cheaper one if the way to it is lost.
-    pub(super) fn or_inherited(&self, own: SavedResult) -> SavedResult {
+    fn or_inherited(&self, own: SavedResult) -> SavedResult {
         (self.dossier.inherited)
             .filter(|it| it.cost < own.cost)
             .unwrap_or(own)
     }
 
-    /// The same for a copy that an earlier owner has saved since this one began.
-    pub(super) async fn or_parting_copy(&self, tenure: &Tenure, own: SavedResult) -> SavedResult {
+    /// That of any owner, which may have saved it since this one began.
+    pub(super) async fn cheapest_copy(&self, tenure: &Tenure) -> Option<SavedResult> {
         let mut notes = Notes::from_iter(self.dossier.files.notes().await.unwrap_or_default());
-        let saved = notes.circuits.remove(&tenure.fence.circuit.place);
-        (saved.and_then(|it| it.best))
-            .filter(|it| it.cost < own.cost)
-            .unwrap_or(own)
+        notes.circuits.remove(&tenure.fence.circuit.place)?.best
+    }
+
+    /// Makes an earlier owner's `copy` the last result, since this one cannot check the way to it.
+    pub(super) async fn make_last(
+        &self,
+        tenure: &Tenure,
+        copy: SavedResult,
+        stopped: StopReason,
+    ) -> anyhow::Result<SavedResult> {
+        let (files, place) = (&self.dossier.files, tenure.fence.circuit.place);
+        let save = || async {
+            let mut manifest = files.result(copy.files.manifest).await?;
+            let mut part = Part::from_json(&files.read(&manifest.report).await?)?;
+            let circuit = &mut part.circuit;
+            (circuit.stale, circuit.incomplete) = (false, true);
+            (circuit.stopped, circuit.fault) = (stopped, None);
+            part.warnings.extend(self.loss_warning());
+            let mut writer = files.writer();
+            manifest.report = writer.add(&part.to_json()).await?;
+            let files = writer.result(place, &manifest, copy.cost, true);
+            let (cost, is_last) = (copy.cost, true);
+            writer.save().await.map(|()| SavedResult {
+                cost,
+                is_last,
+                files,
+            })
+        };
+        let saved = tenure.insist(save).await;
+        saved.context("its result could not be saved")
+    }
+
+    fn loss_warning(&self) -> Option<String> {
+        let name = &self.following.checked.name;
+        (self.loss.lock().as_ref()).map(|it| format!("{name}: {it}"))
     }
 
     /// The part of the report for `pair`.
@@ -78,7 +109,8 @@ impl Work {
         let lacks_workers = brief.threads == 0 && brief.submission.time_ms > 0;
         let searched = self.owner.searched();
         searched.explain(&mut circuit, had_time || lacks_workers);
-        circuit.incomplete = searched.may_lack_gain(!brief.circuit.rounds.is_empty());
+        circuit.incomplete =
+            searched.may_lack_gain(!brief.circuit.rounds.is_empty()) || self.loss.lock().is_some();
         if self.following.has_found_gain() {
             // Even if no replica has told its counts.
             let diffs = &mut circuit.diffs;
@@ -111,7 +143,9 @@ impl Work {
         if is_stale && stopped != StopReason::Fetched {
             circuit.stopped = StopReason::Fault;
             circuit.fault.get_or_insert_with(|| {
-                "every copy of a better result that was reported is lost".into()
+                let cause = self.loss.lock().as_ref().map(|it| format!(": {it}"));
+                let cause = cause.unwrap_or_default();
+                format!("every copy of a better result that was reported is lost{cause}")
             });
         }
         let (before, after) = (circuit.before.two_qubit, circuit.after.two_qubit);
@@ -143,6 +177,7 @@ impl Work {
             .into_iter()
             .chain(self.following.account.lock().cold_start.clone())
             .chain(checked.warning())
+            .chain(self.loss_warning().filter(|_| !is_stale))
             .collect();
         Part {
             circuit,
