@@ -91,6 +91,17 @@ impl Directions {
         self
     }
 
+    /// Adds these `lacking` ones, even if that leaves a pair with none.
+    pub fn without(mut self, lacking: impl IntoIterator<Item = [u32; 2]>) -> Directions {
+        self.lacking.extend(lacking);
+        self
+    }
+
+    /// Whether some pair lacks both.
+    pub fn closes_a_pair(&self) -> bool {
+        self.lacking.iter().any(|&[a, b]| self.lacks([b, a]))
+    }
+
     /// Those of the pairs of `map`.
     pub(crate) fn within(&self, map: &Coupling) -> Directions {
         let lacking = self.lacking.iter().copied();

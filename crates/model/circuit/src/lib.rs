@@ -49,4 +49,5 @@ pub use non_clifford::NonClifford;
 pub use range::OutOfRange;
 pub use skeleton::{Ahead, Skeleton};
 pub use sliced::{Slice, SlicedCircuit};
+pub use syndromes::RoutedCode;
 pub use written_order::{in_written_order, sliced_in_written_order};

@@ -21,6 +21,8 @@ mod alike;
 mod audit;
 mod basis;
 mod body;
+mod branches;
+mod conduct;
 mod definition;
 mod dialect;
 mod equivalence;

@@ -81,6 +81,12 @@ impl WrittenDirections {
         pairs.filter(|&pair| directions.lacks(pair)).min()
     }
 
+    /// Whether a gate outside the fences is written on these qubits in either order, and whether one that is not
+    /// symmetric is. Swaps and their like do not count.
+    pub fn gates_on(&self, [a, b]: [u32; 2]) -> [bool; 2] {
+        [&self.in_gates, &self.directed].map(|it| it.contains(&[a, b]) || it.contains(&[b, a]))
+    }
+
     /// What the gates that are not symmetric show.
     pub fn of_directed_gates(&self) -> Directions {
         Directions::of_pairs(&self.directed)

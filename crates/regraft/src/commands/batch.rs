@@ -164,6 +164,7 @@ impl RecipeArgs {
             min_gain: self.min_gain.map(|it| it as u64),
             is_piece: false,
             keeps_blocks: false,
+            is_of_0_4_0: false,
         })
     }
 }

@@ -30,6 +30,7 @@ mod results;
 mod rules;
 mod shell;
 mod starvation;
+mod statements;
 mod syndromes;
 mod verdicts;
 mod verify;

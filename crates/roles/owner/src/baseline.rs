@@ -260,6 +260,14 @@ impl Original {
         })
     }
 
+    /// The gates that have those [counts](Self::counts).
+    pub(crate) fn counted_circuit(&self) -> anyhow::Result<SlicedCircuit> {
+        match &self.baseline.source {
+            Some(source) if source.is_counted_unspelt => source.declared(self),
+            _ => Ok((self.checker.library()).written_in_slices(self.sliced(), self.directions())),
+        }
+    }
+
     /// The text of its file, if that has been kept.
     pub fn text(&self) -> Option<anyhow::Result<FileBytes>> {
         self.baseline.source.as_ref().map(Source::text)
@@ -363,7 +371,7 @@ impl Original {
         if self.is_piece {
             return Ok(None);
         }
-        if !self.allows_depth(|| result.depths()[1]) {
+        if !self.allows_depth(|| result.depths()[1]) || !self.allows_run_of(result) {
             return Ok(Some(Unchanged::TooDeep));
         }
         self.how_worse(result)

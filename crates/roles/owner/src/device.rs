@@ -93,6 +93,7 @@ impl Original {
         (turned.is_layout_free, turned.is_on_a_map) = (true, self.is_on_a_map);
         (turned.held, turned.source, turned.depth) = (self.held, self.source, self.depth);
         turned.has_default_depth = self.has_default_depth;
+        turned.executed_depth = self.executed_depth;
         (turned.known_zeros, turned.reduction) = (self.known_zeros, self.reduction);
         turned
     }

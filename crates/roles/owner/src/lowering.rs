@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use regraft_circuit::limits::{MAX_GATES, MAX_SLICED_GATES};
 use regraft_circuit::{
-    Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, SlicedCircuit,
+    Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, RoutedCode, SlicedCircuit,
 };
 use regraft_qasm::{
     Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in, with_blocks_kept,
@@ -91,7 +91,10 @@ fn lower_text<G: Into<SlicedCircuit>>(
     read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
 ) -> anyhow::Result<Lowered> {
     let reading = lower_into_its_library(text, &recipe.rules, libraries, &read)?;
-    if recipe.keeps_blocks && reading.0.frame.has_bodies() {
+    let reading = (reading.0.into_sliced(), reading.1, reading.2, reading.3);
+    if recipe.keeps_blocks && reading.0.frame.has_bodies()
+        || is_called_both_ways(&reading.0, text, recipe, reading.2.checker.library())?
+    {
         drop(reading);
         return lower_text(
             precedent,
@@ -122,6 +125,30 @@ fn lower_text<G: Into<SlicedCircuit>>(
     Ok(plain().filter(is_likelier).unwrap_or(usual))
 }
 
+/// Whether a subroutine of `program` has a gate with no direction, such as a swap, that its calls put on one-way pairs
+/// in both orders. No one spelling of it would then run.
+fn is_called_both_ways(
+    program: &Program<SlicedCircuit>,
+    text: &[u8],
+    recipe: &Recipe,
+    library: &Library,
+) -> anyhow::Result<bool> {
+    if program.frame.formal_wires().is_empty() {
+        return Ok(false);
+    }
+    let pairs = recipe.coupling.for_input(program, library, text)?;
+    Ok(pairs.is_some_and(|it| it.kept.directions().closes_a_pair()))
+}
+
+/// The gates of `program` that extract syndromes, as they are found for a job that `is_of_0_4_0` or for a later one.
+pub(crate) fn held_in(program: &Program<impl Gates>, gates: &Basis, is_of_0_4_0: bool) -> Held {
+    let routed = match is_of_0_4_0 {
+        true => RoutedCode::AnyCheck,
+        false => RoutedCode::Regular,
+    };
+    program.syndrome_extraction_by(gates, routed)
+}
+
 /// Gives what was read from `text` its terms, its baseline and its bound on depth.
 fn settle<G: Into<SlicedCircuit>>(
     (program, vocabulary, shared, began): (Program<G>, Vocabulary, Arc<JobLibrary>, Instant),
@@ -137,7 +164,7 @@ fn settle<G: Into<SlicedCircuit>>(
         || input.frame.has_hardware_qubits()
         || is_in_a_devices_gates;
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
-    input.depth = max_depth.limit(&input)?;
+    input.bound_depth(max_depth, recipe.is_of_0_4_0)?;
     let input = input.reduced()?;
     let may_be_placed = recipe.layout == LayoutChoice::Free && !input.is_huge();
     let text_if = |is_wanted: bool| (may_be_placed && is_wanted).then(|| text.to_vec());
@@ -205,7 +232,7 @@ fn with_its_terms(
         checked => checked.is_ok(),
     };
     let held = match recipe.syndromes {
-        Syndromes::Keep => program.syndrome_extraction(library.gate_set()),
+        Syndromes::Keep => held_in(&program, library.gate_set(), recipe.is_of_0_4_0),
         Syndromes::Free => Held::default(),
     };
     let mut input = Original::new(program, shared.checker.clone(), pairs);

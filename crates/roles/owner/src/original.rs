@@ -35,6 +35,8 @@ pub struct Original {
     pub is_on_a_map: Option<bool>,
     /// How deep its result may be.
     pub depth: Option<DepthBound>,
+    /// How deep one run of that may be, if some of its gates run more than once.
+    pub(crate) executed_depth: Option<u64>,
     /// Whether the user has left that to the default. A result that removes no two-qubit gate must then be no deeper
     /// in those, even if it removes T gates.
     pub has_default_depth: bool,
@@ -75,6 +77,7 @@ impl Original {
             coupling,
             is_on_a_map: None,
             depth: None,
+            executed_depth: None,
             has_default_depth: false,
             held: Held::default(),
             size: circuit.size(),

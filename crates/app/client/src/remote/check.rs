@@ -83,7 +83,9 @@ fn examine(
     if stands_in && !is_baseline(original, (&verified, &proof), (&result, after))? {
         return Err(match claimed.unchanged {
             Some(_) => refusal("is not the input that it is said to be"),
-            None if !original.allows_depth(|| after.two_qubit_depth) => {
+            None if !original.allows_depth(|| after.two_qubit_depth)
+                || !original.allows_run_of(&result.circuit) =>
+            {
                 refusal("is deeper than --max-depth allows")
             }
             None => refusal("is worse than its input as that is written"),

@@ -90,6 +90,15 @@ fn lead(
     Ok((verified, check_read_alike(start, output, is_early)))
 }
 
+/// An `error` that names two qubits of a subroutine of `frame`, with those that it is called on instead.
+fn as_called(error: ProofError, frame: &Frame, pairs: Option<&Coupling>) -> ProofError {
+    let (&ProofError::Direction(a, b), Some(pairs)) = (&error, pairs) else {
+        return error;
+    };
+    let call = (frame.called_against(pairs.directions())).find(|it| it[0] == [a, b]);
+    call.map_or(error, |[_, [a, b]]| ProofError::Direction(a, b))
+}
+
 /// Checks one proof.
 fn examine<G: Gates>(
     checker: &Checker,
@@ -125,10 +134,11 @@ fn examine<G: Gates>(
     let coupling = two_way.as_ref().or(coupling);
     let terms = (proof, coupling, is_early);
     let (mut verified, read_alike) = match (&placed, &reduced) {
-        (Some(placed), _) => lead(checker, (&placed.program, output), terms)?,
-        (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms)?,
-        (None, None) => lead(checker, (&input.program, output), terms)?,
-    };
+        (Some(placed), _) => lead(checker, (&placed.program, output), terms),
+        (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms),
+        (None, None) => lead(checker, (&input.program, output), terms),
+    }
+    .map_err(|error| as_called(error, start, coupling))?;
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
     let read_alike = read_alike.and(check_defined(&input.program.frame, &output.frame));
     let flags = [

@@ -113,7 +113,11 @@ fn verdict_by(
     let read_output = |gates: &_| {
         let SlicedFile { program, phase, .. } = lower((output, result), gates, era)?;
         ensure!(
-            era >= Era::Third || is_beyond_doubt([text, result, file], gates)?,
+            match era {
+                Era::Current | Era::Third => true,
+                Era::Fourth => keeps_what_is_sealed([text, result], gates)?,
+                Era::Second | Era::First => is_beyond_doubt([text, result, file], gates)?,
+            },
             "{}: earlier releases read it otherwise",
             output.display()
         );
@@ -158,8 +162,7 @@ fn verdict_by(
     {
         return Ok(Err(ProofError::Direction(a, b)));
     }
-    let drops_directions =
-        matches!((&map, required), (Some(map), Some(it)) if it.directions() != map.directions());
+    let drops_directions = matches!((&map, required), (Some(map), Some(it)) if it.directions().is_empty() && !map.directions().is_empty());
     let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
     let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
     let (directions, text) = match (&map, layout, &accepted.verified.layout) {
@@ -199,6 +202,12 @@ fn verdict_by(
         has_phase: accepted.has_phase,
         drops_directions,
     }))
+}
+
+/// Whether a `result` has all that its `input` must keep as written, though its release sealed less.
+fn keeps_what_is_sealed([input, result]: [&[u8]; 2], gates: &Basis) -> anyhow::Result<bool> {
+    let kept = |text| read(text, gates, Era::Current).map(|it| it.program.kept_statements());
+    Ok(kept(input)? == kept(result)?)
 }
 
 /// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
