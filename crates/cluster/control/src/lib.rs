@@ -53,7 +53,9 @@ pub use job::{
 };
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;
-pub use planner::{Heartbeat, Planner, Progress, wanted_voters, wanted_voters_avoiding};
+pub use planner::{
+    Heartbeat, Planner, Progress, wanted_voters, wanted_voters_avoiding, zone_with_most_voters,
+};
 pub use progress::{Hindrances, Holdup, Stall};
 pub use state::State;
 pub use tables::Settings;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::progress::Progress;
-pub use self::voters::{wanted_voters, wanted_voters_avoiding};
+pub use self::voters::{wanted_voters, wanted_voters_avoiding, zone_with_most_voters};
 use crate::command::{Command, Refusal};
 use crate::ids::{FolderId, NodeId};
 use crate::node::Condition;

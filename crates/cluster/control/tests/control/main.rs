@@ -16,3 +16,4 @@ mod properties;
 mod repair;
 mod whole_logs;
 mod workers;
+mod zones;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_circuit::Cost;
 use regraft_consensus::Peer;
-use regraft_control::{Health, Kind, Seated, Seating, Stage};
+use regraft_control::{Health, Kind, Node, Seated, Seating, Stage, zone_with_most_voters};
 use regraft_controller::{Overview, split_contact};
 use regraft_node::GroupStatus;
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
@@ -72,6 +72,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
                 groups(it)
             ))
         }));
+        all.extend(on_voters_zones(overview));
         let live = Vec::from_iter(survey.nodes.iter().filter(|it| it.samples.is_ok()));
         let listed = live
             .iter()
@@ -83,6 +84,20 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
         }));
     }
     all
+}
+
+fn on_voters_zones(overview: &Overview) -> Option<Advice> {
+    let nodes = || overview.nodes.iter().map(|it| &it.1);
+    let votes = |node: &&Node| {
+        (overview.voters.iter()).any(|it| split_contact(&it.address).0 == node.profile.name)
+    };
+    let zone = zone_with_most_voters(nodes(), &Vec::from_iter(nodes().filter(votes)));
+    zone.filter(|_| overview.are_voters_settled).map(|zone| {
+        remark(format!(
+            "the loss of zone {} would stop control: the other zones have too few storing machines to outvote it",
+            zone.escape_debug()
+        ))
+    })
 }
 
 fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
