@@ -108,9 +108,10 @@ impl State {
                         .is_ok_and(|it| group.bytes <= it.profile.memory_bytes)
                         && !self.has_dropped(it.node, id)
                 });
-                let is_short = serving >= group.peers_needed()
-                    && (holders.any(|it| !self.is_serving(it))
-                        || serving < whole && self.has_heir(group));
+                let is_short = self.is_being_mended(group)
+                    || serving >= group.peers_needed()
+                        && (holders.any(|it| !self.is_serving(it))
+                            || serving < whole && self.has_heir(group));
                 health.short_groups += usize::from(is_short);
                 health.repairs += usize::from(is_short) * (up.count() - serving);
                 continue;

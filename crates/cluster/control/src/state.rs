@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use regraft_store::{GroupId, Wire, quorum};
+use regraft_store::{GroupId, SAVED_COPIES, Wire, quorum};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::command::Refusal;
@@ -11,7 +11,7 @@ use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::index::{Change, Index};
 use crate::job::{Circuit, Job};
-use crate::node::Node;
+use crate::node::{Condition, Node};
 use crate::tables::{Additions, FORGOTTEN, Settings, Tables};
 
 /// See the module. Two that began alike and have applied the same proposals are equal.
@@ -194,10 +194,29 @@ impl State {
         let groups = self.index.load(node).groups.iter();
         let groups = groups.filter(|&&it| !self.is_left_to_spare(it));
         groups.map(|it| &self.groups()[it]).filter(move |group| {
+            let can_go_on = || group.former.contains_key(&node) || self.has_heir(group);
+            let is_needed = || self.nodes()[&node].is_up() && self.is_being_mended(group);
             !self.is_hidden(group.job)
-                || self.serving(group) >= group.peers_needed()
-                    && (group.former.contains_key(&node) || self.has_heir(group))
+                || self.serving(group) >= group.peers_needed() && can_go_on()
+                || !self.follows_first_rules() && is_needed()
         })
+    }
+
+    /// Whether a holder of `group` that runs is behind, and can get what another has: from its peers, or else
+    /// in a successor.
+    pub(crate) fn is_being_mended(&self, group: &Group) -> bool {
+        let fits = |it: &&Holder| {
+            let node = &self.nodes()[&it.node];
+            node.is_up()
+                && node.condition != Condition::Full
+                && group.bytes <= node.profile.memory_bytes
+        };
+        let (able, serving) = (
+            Vec::from_iter(group.seats.iter().filter(fits)),
+            self.serving(group),
+        );
+        let behind = able.iter().filter(|it| !self.is_serving(it)).count();
+        serving > 0 && behind > 0 && serving + behind >= SAVED_COPIES.min(group.seats.len())
     }
 
     /// Whether a machine that has nothing of `group` could take one of its seats.

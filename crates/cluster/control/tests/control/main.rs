@@ -8,6 +8,7 @@ mod deletions;
 mod earlier;
 mod fleet;
 mod format;
+mod hidden_copies;
 mod members;
 mod pieces;
 mod placement;
