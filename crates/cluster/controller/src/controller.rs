@@ -149,6 +149,14 @@ impl Controller {
         log.recover(Some(&first)).await.map(drop)
     }
 
+    /// See [`Consensus::inspect`].
+    pub async fn inspect(&self) -> std::io::Result<()> {
+        match self.log.consensus() {
+            Some(log) => log.inspect().await,
+            None => Ok(()),
+        }
+    }
+
     /// See [`Consensus::committed`].
     pub fn committed(&self) -> Option<Stamp> {
         self.log.consensus()?.committed()

@@ -52,6 +52,7 @@ impl NodeStatus {
     pub fn is_ready(&self) -> bool {
         self.joined
             && self.control.obstacle.is_none()
+            && self.control.log_fault.is_none()
             && self.hindrances.stall.is_none()
             && self.stopped.is_empty()
             && self.groups.iter().all(GroupStatus::is_caught_up)
@@ -89,6 +90,8 @@ impl NodeStatus {
 pub struct ControlStatus {
     /// Why it has had no orders since it started, unless it has.
     pub obstacle: Option<String>,
+    /// Why its own copy of the log was not seen on its disk just now, unless it was.
+    pub log_fault: Option<String>,
     /// Its picture of the log's voters.
     pub log: regraft_consensus::Status,
     /// Whether it has read its own disk. Until then the rest says nothing.

@@ -15,8 +15,8 @@ use nix::unistd::{AccessFlags, access};
 use regraft_runtime::fs::{modified, read_dir, sync_all};
 use regraft_runtime::sync::Mutex;
 use regraft_store::{
-    BlobId, ClusterTag, Disk, Folder, FormerLog, Generations, GroupId, Libraries, Wire,
-    catalogue_owner, first_seat,
+    BlobId, ClusterTag, Folder, FormerLog, Generations, GroupId, Libraries, Wire, catalogue_owner,
+    first_seat, open_existing,
 };
 
 pub(super) use self::reserve::no_room;
@@ -41,6 +41,10 @@ const LIBRARIES_FOLDER: &str = "libraries";
 const LOG_FILE: &str = "log";
 /// That of a group's folder while it is being removed.
 const REMOVED_EXTENSION: &str = "removed";
+
+/// A file's inode, length and time. One of them changes if it is replaced, cut or written to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct FileState(u64, u64, (i64, i64));
 
 pub(super) struct DataFolder {
     path: PathBuf,
@@ -176,9 +180,18 @@ impl DataFolder {
     }
 
     pub fn log(&self, group: GroupId) -> io::Result<Option<Box<dyn regraft_store::File>>> {
-        let open = || Folder::open(self.path_of(group))?.open(LOG_FILE);
-        let exists = self.path_of(group).join(LOG_FILE).try_exists()?;
-        exists.then(open).transpose()
+        open_existing(self.path_of(group).join(LOG_FILE))
+    }
+
+    /// How the log of `group` looks now, if there is one.
+    pub fn log_state(&self, group: GroupId) -> Option<FileState> {
+        let look = || fs::metadata(self.path_of(group).join(LOG_FILE));
+        let found = self.stopwatch.time(look).ok()?;
+        Some(FileState(
+            found.ino(),
+            found.len(),
+            (found.mtime(), found.mtime_nsec()),
+        ))
     }
 
     /// Keeps other users out. A folder that holds their files too stays as it is, but for the parts
@@ -239,10 +252,13 @@ impl DataFolder {
         Ok(stored.into_iter().map(|(_, file)| file).collect())
     }
 
-    /// The folder of a group's replica, made if need be, and what that now says of the seats.
-    pub fn folder(&self, tenure: &Arc<Tenure>) -> io::Result<(Folder, SeatsFile)> {
+    /// The folder of a group's replica, made if need be, and what that now says of the seats. One that
+    /// `resumes` needs no room.
+    pub fn folder(&self, tenure: &Arc<Tenure>, resumes: bool) -> io::Result<(Folder, SeatsFile)> {
         self.hold_on()?;
-        self.keep_reserve()?;
+        if !(resumes && self.has_log(tenure.spec.id)) {
+            self.keep_reserve()?;
+        }
         let path = self.path_of(tenure.spec.id);
         let folder = Folder::open(&path)?;
         let is_current =

@@ -1,6 +1,6 @@
 //! The handle by which others reach one replica.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ pub struct GroupHandle(pub(super) Arc<Shared>);
 pub(super) enum Occasion {
     /// Its group is younger than the node's start.
     Founding,
-    /// It had rested since the start, and is needed now.
+    /// It had rested, and is needed now.
     Demand,
     Other,
 }
@@ -59,6 +59,8 @@ pub(super) struct Shared {
     pub standing: Mutex<Standing>,
     /// Whether it has yet to catch up, though it holds some record and all that its peers have shown.
     pub has_nothing_to_copy: AtomicBool,
+    /// A bit for each peer that has said that it holds just the same.
+    pub level_peers: AtomicU8,
     /// What it held when it was first asked whether that is saved.
     first_held: OnceLock<regraft_store::protocol::Vector>,
     /// What a reader of the replica has met, for the driver to stop at.
@@ -98,6 +100,7 @@ impl GroupHandle {
             was_empty: AtomicBool::new(false),
             standing: Mutex::new(Standing::Restarted),
             has_nothing_to_copy: AtomicBool::new(false),
+            level_peers: AtomicU8::new(0),
             first_held: OnceLock::new(),
             failure: OnceLock::new(),
             inbox: Inbox::new(),

@@ -47,6 +47,9 @@ impl Slot {
         if is_behind && !matches!(self.source, Source::Orders(_)) {
             return None;
         }
+        if let Some(bookmark) = self.bookmark.as_ref().filter(|it| it.post().0 == post.0) {
+            return Some(HeadStart::Own(Standing::CaughtUp, bookmark.held().clone()));
+        }
         match &self.state {
             State::Open(group) if group.seat() == post.0 => HeadStart::after(group),
             // It has heard of the post from a peer whose orders came sooner.

@@ -177,7 +177,7 @@ impl Host {
         self.controller()?.glance(look)
     }
 
-    fn controller(&self) -> Option<Arc<Controller>> {
+    pub(super) fn controller(&self) -> Option<Arc<Controller>> {
         self.0.membership.controller.borrow().clone()
     }
 

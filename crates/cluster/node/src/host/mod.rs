@@ -28,6 +28,7 @@ mod plug;
 mod pool;
 mod reconciler;
 mod reporting;
+mod resting;
 pub(crate) mod room;
 mod running;
 mod scrub;

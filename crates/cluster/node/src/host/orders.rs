@@ -8,6 +8,7 @@ use regraft_store::planted::Bug;
 
 use super::Host;
 use super::head_start::HeadStart;
+use super::resting::Rest;
 use super::slots::{Slot, Slots, Source};
 use super::tenure::Tenure;
 
@@ -43,11 +44,12 @@ impl Host {
         for file in stored.into_iter().flatten() {
             let id = file.tenure.spec.id;
             let slot = Slot {
-                summary: file
+                rest: file
                     .summary
                     // A bare group is retired only while it is hidden, so it may have grown since.
                     .filter(|_| file.tenure.kind != Kind::Bare)
-                    .filter(|it| self.libraries().keep_for(id, &it.library)),
+                    .filter(|it| self.libraries().keep_for(id, &it.library))
+                    .map(|it| Rest::unseen(&it, &file.tenure)),
                 ..Slot::new(file.tenure, Source::Disk)
             };
             slots.groups.insert(id, slot);
@@ -79,6 +81,9 @@ impl Host {
             self.take_tenure(slots, tenure, source, head_start);
             if let (Duty::Serve(seat), Some(slot)) = (holding.duty, slots.groups.get_mut(&id)) {
                 slot.owes_word = holding.seats[seat.index()].has_restarted();
+                let seats = (0..).zip(&holding.seats);
+                let whole = seats.filter(|it| it.1.behind_since_ms.is_none());
+                slot.whole_seats = whole.map(|it| 1 << it.0).sum();
             }
         }
         if orders.is_whole {
@@ -141,10 +146,7 @@ impl Host {
         } else if let Some(group) = slot.handle() {
             group.set_tenure(tenure.clone());
         }
-        let may_rest = tenure.stage == Stage::Retired
-            && !tenure.is_behind
-            && tenure.has_seats_of(&slot.tenure);
-        slot.summary.take_if(|_| !may_rest);
+        slot.rest.take_if(|_| !tenure.allows_rest(&slot.tenure));
         (slot.tenure, slot.source) = (tenure, source);
         self.reconcile(slots, id);
     }

@@ -68,11 +68,14 @@ impl Host {
         self.reconcile(slots, id);
     }
 
-    /// Opens the log of `id` if it has rested since the start, and tells whether it has.
+    /// Opens the log of `id` if it rests, and tells whether it did.
     pub(super) fn end_rest(&self, id: GroupId, urgency: Urgency) -> bool {
-        let slots = &mut *self.0.slots.lock();
-        let summary = slots.groups.get_mut(&id).and_then(|it| it.summary.take());
+        self.end_rest_in(&mut self.0.slots.lock(), id, urgency)
+    }
+
+    pub(super) fn end_rest_in(&self, slots: &mut Slots, id: GroupId, urgency: Urgency) -> bool {
+        let rest = slots.groups.get_mut(&id).and_then(|it| it.rest.take());
         self.reconcile_with(slots, id, Some(urgency));
-        summary.is_some()
+        rest.is_some()
     }
 }

@@ -49,6 +49,7 @@ impl Slot {
                 })
             }
             State::Stopped(_) => Some(Word::Behind),
+            State::Closed if self.rest.is_some() && self.bookmark.is_some() => Some(Word::Whole),
             _ => None,
         }
     }

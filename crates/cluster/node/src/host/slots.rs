@@ -6,13 +6,14 @@ use std::time::Duration;
 use regraft_control::Stage;
 use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::time::Instant;
-use regraft_store::GroupId;
 use regraft_store::protocol::Vector;
+use regraft_store::{Bookmark, GroupId};
 
 use super::GroupHandle;
 use super::head_start::HeadStart;
 use super::plan::{Goal, Phase, Post};
-use super::tenure::{Summary, Tenure};
+use super::resting::Rest;
+use super::tenure::Tenure;
 use crate::NodeName;
 
 #[derive(Default)]
@@ -77,7 +78,11 @@ pub(super) struct Slot {
     pub state: State,
     pub is_purged: bool,
     /// Present for as long as the log need not be opened.
-    pub summary: Option<Summary>,
+    pub rest: Option<Box<Rest>>,
+    /// Left by a replica that has closed for want of use, until the next is open.
+    pub bookmark: Option<Arc<Bookmark>>,
+    /// A bit for each seat that control takes to be caught up.
+    pub whole_seats: u8,
     /// It serves files while the log cannot be written.
     pub reader: super::sealed::Reader,
     /// For the first replica in its post.
@@ -99,7 +104,9 @@ impl Slot {
             source,
             state: State::Closed,
             is_purged: false,
-            summary: None,
+            rest: None,
+            bookmark: None,
+            whole_seats: 0,
             reader: Default::default(),
             head_start: None,
             saved: None,
@@ -112,7 +119,7 @@ impl Slot {
     pub fn goal(&self, own: &NodeName) -> Goal {
         match self.tenure.post_of(own) {
             _ if self.is_purged || self.tenure.stage == Stage::Abandoned => Goal::Remove,
-            Some(_) if self.summary.is_some() => Goal::Rest,
+            Some(_) if self.rest.is_some() => Goal::Rest,
             Some(post) => Goal::Serve(post),
             None => Goal::Merge,
         }

@@ -53,6 +53,19 @@ impl Peers {
         }
     }
 
+    /// The number of the last base that it has sent.
+    pub fn base(&self) -> u32 {
+        self.abridging.number
+    }
+
+    /// Goes on after that `base`. A peer that `is_level` has been told all.
+    pub fn resume(&mut self, base: u32, is_level: impl Fn(Seat) -> bool) {
+        self.abridging.number = base;
+        for (seat, peer) in (0..).map(Seat).zip(&mut self.list) {
+            peer.owed.take_if(|_| is_level(seat));
+        }
+    }
+
     pub fn widen(&mut self, size: usize) {
         self.list.resize(size, Peer::default());
     }

@@ -54,6 +54,12 @@ pub(super) struct Saving {
 }
 
 impl Saving {
+    /// Takes all of a log, with these `entries` in so many `bytes`, for saved.
+    pub fn resume(&mut self, entries: &Vector, bytes: u64) {
+        self.entries.clone_from(entries);
+        (self.entries_log_size, self.saved_log_size) = (bytes, bytes);
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiters.len()
     }

@@ -143,6 +143,8 @@ fn judge(
             State::Full,
             Some(format!("its disk cannot be written: {cause}")),
         )
+    } else if let Some(cause) = &node.control.log_fault {
+        recovering(cause.clone())
     } else if is_voter && !matches!(node.control.log.role, Role::Leader | Role::Follower) {
         recovering("it is a voter, and has not caught up with control's log".into())
     } else if let Some(id) = node.doubtful {

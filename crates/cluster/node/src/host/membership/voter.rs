@@ -12,7 +12,7 @@ use regraft_controller::{Controller, peer_of, split_contact};
 use regraft_runtime::fs::memory_folder;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
-use regraft_store::Folder;
+use regraft_store::{Disk, File, Folder};
 use tokio::time::{sleep, timeout};
 
 use super::Ask;
@@ -127,7 +127,7 @@ impl Host {
                 .as_ref()
                 .expect("a node of a cluster has a folder");
             data.hold_on()?;
-            Folder::open(data.path().join(CONTROL_FOLDER))
+            Folder::open(data.path().join(CONTROL_FOLDER)).map(|it| OwnFolder(host.clone(), it))
         };
         let me = peer_of(&profile.name, &profile.address);
         let (disk, channel) = (
@@ -184,6 +184,20 @@ impl Host {
             }
         }
         status
+    }
+}
+
+/// Control's folder, in which no file is opened unless the data folder is still the node's.
+struct OwnFolder(Host, Folder);
+
+impl Disk for OwnFolder {
+    fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
+        self.0.0.data.iter().try_for_each(|it| it.hold_on())?;
+        self.1.open(name)
+    }
+
+    fn scratch(&mut self) -> io::Result<Box<dyn File>> {
+        self.1.scratch()
     }
 }
 
