@@ -126,6 +126,7 @@ pub(super) fn plan(
     for (&id, group) in state.groups() {
         let is_dead =
             |node, span_ms: u64| is_dead(node, span_ms.min(in_turn_ms(state, group, now_ms)));
+        let is_stuck = |holder: &Holder| is_stuck(holder) || state.has_dropped(holder.node, id);
         let is_lost = |holder: &Holder| is_dead(holder.node, repair_after_ms) || is_stuck(holder);
         let serving = state.serving(group);
         let has_peers = serving >= group.peers_needed();
@@ -268,6 +269,11 @@ impl Repairs<'_> {
         (crowding > Crowding::default()).then_some((Want::Spreading(crowding), seat))
     }
 
+    /// Whether `node` has no log of `group`, and has not given such jobs up for lack of room.
+    fn may_get(&self, node: NodeId, group: &Group) -> bool {
+        group.log_holders().all(|it| it != node) && !self.state.lacks_room_for(node, group)
+    }
+
     fn count_copy(&mut self, group: &Group, to: NodeId) {
         let was_idle = !self.incoming.is_at_limit(to) && self.state.nodes()[&to].takes_seats();
         let is_pressing = group.is_searched() || self.state.serving(group) < group.peers_needed();
@@ -312,7 +318,7 @@ impl Repairs<'_> {
                 .iter()
                 .copied()
                 .filter(|it| is_up(it) && *it != nodes[seat]);
-            let is_new = |node| group.log_holders().all(|it| it != node);
+            let is_new = |node| self.may_get(node, group);
             let is_busy = |node| is_new(node).then(|| self.incoming.is_at_limit(node));
             match self
                 .placer
@@ -361,12 +367,7 @@ impl Repairs<'_> {
         } else {
             None
         };
-        let is_busy = |node| {
-            group
-                .log_holders()
-                .all(|it| it != node)
-                .then(|| is_full(node))
-        };
+        let is_busy = |node| self.may_get(node, group).then(|| is_full(node));
         let to = self
             .placer
             .choose(&others(group, seat), Need::of(group), to_beat, is_busy)?;

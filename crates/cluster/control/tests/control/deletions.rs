@@ -196,6 +196,20 @@ fn a_short_disk_keeps_its_copy_unless_three_others_are_whole_and_the_job_is_unwa
 }
 
 #[test]
+fn a_dropped_copy_goes_to_a_machine_with_room_and_not_back() {
+    let (mut fleet, job, group) = finished(6, None);
+    delete(&mut fleet, job);
+    for copies in [5, 4] {
+        let node = fleet.nodes_of(group)[0];
+        (fleet.run(Command::Short(job.into(), node, MIB))).unwrap();
+        fleet.wait(10_000);
+        assert_eq!(holders(&fleet, group), copies);
+    }
+    assert_eq!(moves(&fleet.wait(20 * REPAIR_AFTER_MS)), []);
+    assert_eq!(fleet.state.health().short_groups, 0);
+}
+
+#[test]
 fn a_job_that_a_recovery_may_have_hidden_stays_until_a_user_deletes_it() {
     let (mut fleet, job, _) = finished(5, None);
     delete(&mut fleet, job);
