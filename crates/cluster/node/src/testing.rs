@@ -63,19 +63,31 @@ pub async fn purge_job(client: &Client, id: &str) {
     let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(id).await else {
         panic!("{id} is not hidden");
     };
-    let overview = client.control().overview().await.expect("control answers");
     // No client's key may ask for that.
     let as_node = client.cluster().map(|cluster| {
         let network = Network::new(&cluster, Role::Node).expect("it has the nodes' key");
         let control = network.control.clone();
         Client::new(Connections::new(Some(network), control), None)
     });
-    let short = (overview.nodes.iter()).map(|it| Command::Short(job, it.0, 0));
-    let commands = Vec::from_iter([Command::Delete(job)].into_iter().chain(short));
     let control = as_node.as_ref().unwrap_or(client).control();
     // A job that only nodes had has no holders until it is adopted.
     for _ in 0..300 {
-        (control.propose(commands.clone()).await).expect("control answers");
+        let overview = control.overview().await.expect("control answers");
+        // A holder's word counts only while it is up, so those that are down are back for this one moment.
+        let down = Vec::from_iter(overview.nodes.iter().filter(|it| !it.1.is_up()));
+        let back = down
+            .iter()
+            .map(|it| Command::Mark(it.0, regraft_control::Condition::Up));
+        let gone = down.iter().map(|it| Command::Mark(it.0, it.1.condition));
+        let short = (overview.nodes.iter()).map(|it| Command::Short(job, it.0, 0));
+        let commands = Vec::from_iter(
+            [Command::Delete(job)]
+                .into_iter()
+                .chain(back)
+                .chain(short)
+                .chain(gone),
+        );
+        (control.propose(commands).await).expect("control answers");
         let fate = control.fate(id).await;
         if fate != Ok(regraft_control::Fate::Hidden(job)) {
             return;

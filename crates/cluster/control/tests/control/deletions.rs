@@ -242,6 +242,20 @@ fn a_recovery_keeps_the_groups_whose_round_it_may_have_lost() {
 }
 
 #[test]
+#[should_panic(expected = "its diffs count in no result")]
+fn known_issue_a_round_that_a_recovery_has_lost_is_left_out_of_the_result() {
+    let mut fleet = Fleet::new(5, 0);
+    let job = fleet.submit(1);
+    let circuit = fleet.upload(job, 0, MIB);
+    fleet.step();
+    let region = fleet.place(job, Some(0), MIB).unwrap();
+    fleet.run(Command::Recover(1)).unwrap();
+    fleet.wait(10_000);
+    let taken_up = Command::CommitRound(fleet.fence(circuit), round(&[], &[region]));
+    assert!(fleet.run(taken_up).is_ok(), "its diffs count in no result");
+}
+
+#[test]
 fn a_purge_that_a_node_doubts_is_undone() {
     let (mut fleet, job, _) = finished(5, None);
     let doubt = Command::SetAside(job.into(), "night".into());
