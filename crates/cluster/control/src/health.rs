@@ -108,7 +108,7 @@ impl State {
                         .is_ok_and(|it| group.bytes <= it.profile.memory_bytes)
                         && !self.has_dropped(it.node, id)
                 });
-                let is_short = self.is_being_mended(group)
+                let is_short = self.is_being_mended(id)
                     || serving >= group.peers_needed()
                         && (holders.any(|it| !self.is_serving(it))
                             || serving < whole && self.has_heir(group));

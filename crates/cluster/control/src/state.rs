@@ -193,22 +193,26 @@ impl State {
     pub(crate) fn groups_to_hand_over(&self, node: NodeId) -> impl Iterator<Item = &Group> {
         let groups = self.index.load(node).groups.iter();
         let groups = groups.filter(|&&it| !self.is_left_to_spare(it));
-        groups.map(|it| &self.groups()[it]).filter(move |group| {
+        let held = groups.filter(move |&&id| {
+            let group = &self.groups()[&id];
             let can_go_on = || group.former.contains_key(&node) || self.has_heir(group);
-            let is_needed = || self.nodes()[&node].is_up() && self.is_being_mended(group);
+            let is_needed = || self.nodes()[&node].is_up() && self.is_being_mended(id);
             !self.is_hidden(group.job)
                 || self.serving(group) >= group.peers_needed() && can_go_on()
                 || !self.follows_first_rules() && is_needed()
-        })
+        });
+        held.map(|it| &self.groups()[it])
     }
 
-    /// Whether a holder of `group` that runs is behind, and can get what another has: from its peers, or else
+    /// Whether a holder of the group `id` that runs is behind, and can get what another has: from its peers, or else
     /// in a successor.
-    pub(crate) fn is_being_mended(&self, group: &Group) -> bool {
+    pub(crate) fn is_being_mended(&self, id: GroupId) -> bool {
+        let group = &self.groups()[&id];
         let fits = |it: &&Holder| {
             let node = &self.nodes()[&it.node];
             node.is_up()
                 && node.condition != Condition::Full
+                && !self.has_dropped(it.node, id)
                 && group.bytes <= node.profile.memory_bytes
         };
         let (able, serving) = (
