@@ -51,7 +51,12 @@ impl Node {
             if self.storage.read(|log| log.starts.of(self.id()).is_none()) {
                 gate = Gate::default();
             }
-            let mut step = next_step(&mut gate, self.look(&mut contacts).await?);
+            let (survey, awaited) = self.look_around(&mut contacts).await?;
+            let was_small = survey.may_be_outgrown();
+            let mut step = match awaited.is_empty() {
+                true => next_step(&mut gate, survey),
+                false => Step::Wait(Obstacle::Missing(awaited)),
+            };
             while let Step::Announce(start, processes) = step {
                 let peers = contacts
                     .values()
@@ -59,7 +64,11 @@ impl Node {
                     .cloned()
                     .collect();
                 let survey = self.survey(peers, Some((start, &processes))).await?;
-                step = next_step(&mut gate, survey);
+                step = match survey.may_be_outgrown() && !was_small {
+                    // Those who knew better have fallen silent.
+                    true => Step::Wait(Obstacle::Missing(survey.lacking_voters())),
+                    false => next_step(&mut gate, survey),
+                };
             }
             match &step {
                 Step::Pass(start, pass) if self.catch_up(pass, &contacts).await? => {

@@ -136,12 +136,20 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
             "control has no majority without {}, so no job can begin or finish, and nothing is repaired",
             report.control.missing_voters.join(", ")
         ),
+        None if missing.is_empty() && let Some(cause) = answers.iter().find_map(|it| cause_of_wait(it.1)) => {
+            format!("control has no leader: {cause}")
+        }
         None if missing.is_empty() => "control has no leader, though its voters answer: mend the links between them".into(),
         None => format!(
             "control has no majority, so no job can begin or finish, and nothing is repaired. Start {missing} with \
              their data, or if that is lost for good run `cluster recover`. With --dry-run it says what it would drop"
         ),
     }))
+}
+
+/// Why a voter waits for some nodes, if it says.
+fn cause_of_wait(status: &regraft_node::ControlStatus) -> Option<&String> {
+    (status.obstacle.as_ref()).filter(|_| !status.log.missing.is_empty())
 }
 
 /// The missing voters, but for those that would be refused again.
