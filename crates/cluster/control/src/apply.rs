@@ -84,6 +84,7 @@ impl State {
             Command::BeginEpoch(epoch) => self.begin_epoch(epoch),
             Command::Mark(node, condition) => self.edit_node(node, |it| it.condition = condition),
             Command::Drain(node, starts) => self.drain(node, starts),
+            Command::Stay(node, starts) => self.stay(node, starts),
             Command::Configure(settings) => {
                 self.tables.settings = settings;
                 Ok(())

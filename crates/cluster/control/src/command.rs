@@ -63,9 +63,10 @@ pub enum Command {
     Join(Profile, u64),
     /// Records what the leader hears of a node.
     Mark(NodeId, Condition),
-    /// Has a node hand over its seats, its circuits and its vote, if it still has this count of starts.
+    /// Has a node hand over its seats, its circuits and its vote, if it still has this count of starts. One that runs
+    /// must leave five storing machines.
     Drain(NodeId, u64),
-    /// Forgets a node that has no seat, and is down or drained.
+    /// Forgets a node that is down or drained, and has no seat that another could take.
     Remove(NodeId),
 
     /// Seats a new group on these nodes.
@@ -219,6 +220,9 @@ pub enum Command {
     GiveUp(NodeId, u64),
     /// Says that a node has come to a group with no log of it.
     Forfeit(GroupId, NodeId),
+
+    /// Takes back the [drain](Command::Drain) of a node that the cluster cannot do without, if it still has this count of starts.
+    Stay(NodeId, u64),
 }
 
 /// What a command that is accepted returns.
@@ -272,6 +276,8 @@ pub enum Refusal {
     Deleted,
     #[error("no space is left on {}, or their disks fail; see `status`, and delete a job or make room", .0.join(", "))]
     NoSpace(Vec<String>),
+    #[error("only {0} other storing machines are up, and a cluster keeps five. Add machines first")]
+    TooFewLeft(usize),
 }
 
 /// What came of a command.

@@ -21,6 +21,7 @@ mod board;
 mod command;
 mod deletion;
 mod earlier;
+mod floor;
 mod group;
 mod health;
 mod ids;

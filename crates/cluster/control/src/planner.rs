@@ -176,6 +176,10 @@ impl Planner {
                 self.is_dead(state, node, span_ms, now_ms)
             };
             commands.extend(repair::plan(state, self.placer(state), now_ms, is_dead));
+            let needed = state.needed_leavers(|it| is_dead(it, state.settings().repair_after_ms));
+            commands.extend(
+                (needed.into_iter()).map(|it| Command::Stay(it, state.nodes()[&it].starts)),
+            );
             commands.extend(self.forgotten_nodes(state, now_ms).map(Command::Remove));
         }
         let expired = state.jobs().iter().filter(|&(&key, job)| {

@@ -183,25 +183,35 @@ impl State {
         self.tables.departed.iter().map(|it| it.0.clone()).collect()
     }
 
-    /// How many seats `node` has, but for those of hidden jobs that no other node can take.
+    /// How many seats `node` has, but for those that [hold nobody up](State::groups_to_hand_over).
     pub fn seats_of(&self, node: NodeId) -> usize {
         let groups = self.groups_to_hand_over(node);
         groups.filter(|it| it.nodes().any(|it| it == node)).count()
     }
 
-    /// The groups whose logs `node` must not leave with. A hidden job holds it up only if that can be helped.
+    /// The groups whose logs `node` must not leave with. A hidden job holds it up only if that can be helped, and so
+    /// does any job once it is dead and being drained.
     pub(crate) fn groups_to_hand_over(&self, node: NodeId) -> impl Iterator<Item = &Group> {
         let groups = self.index.load(node).groups.iter();
         let groups = groups.filter(|&&it| !self.is_left_to_spare(it));
         let held = groups.filter(move |&&id| {
-            let group = &self.groups()[&id];
-            let can_go_on = || group.former.contains_key(&node) || self.has_heir(group);
-            let is_needed = || self.nodes()[&node].is_up() && self.is_being_mended(id);
-            !self.is_hidden(group.job)
-                || self.serving(group) >= group.peers_needed() && can_go_on()
-                || !self.follows_first_rules() && is_needed()
+            let (group, member) = (&self.groups()[&id], &self.nodes()[&node]);
+            let is_new_rule = !self.follows_first_rules();
+            if self.is_hidden(group.job) {
+                let can_go_on = || group.former.contains_key(&node) || self.has_heir(group);
+                return self.serving(group) >= group.peers_needed() && can_go_on()
+                    || is_new_rule && member.is_up() && self.is_being_mended(id);
+            }
+            let is_given_up = is_new_rule && member.is_draining && !member.is_up();
+            !is_given_up || self.can_be_repaired(group)
         });
         held.map(|it| &self.groups()[it])
+    }
+
+    /// Whether a seat of `group` could go to another machine now, by itself or in a successor.
+    fn can_be_repaired(&self, group: &Group) -> bool {
+        let able = self.nodes().values().filter(|it| it.takes_seats());
+        self.serving(group) > 0 && self.has_heir(group) && able.count() >= SAVED_COPIES
     }
 
     /// Whether a holder of the group `id` that runs is behind, and can get what another has: from its peers, or else

@@ -39,6 +39,8 @@ pub struct NodeStatus {
     pub doubtful: Option<GroupId>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
+    /// The logs of its former seats that it cannot read, and so cannot offer to their groups, and why.
+    pub unmerged: BTreeMap<GroupId, String>,
     /// Why its disk can take nothing more, if it is to store anything.
     pub disk_fault: Option<String>,
     /// What it has tried for some seconds, in vain.

@@ -48,6 +48,8 @@ impl State {
         let name = self.nodes().get(&node).map(|it| it.profile.name.clone());
         self.remove_node(node)?;
         if !self.follows_first_rules() {
+            // It may keep a seat for want of an heir.
+            (awaited.iter()).for_each(|&it| self.edit_group(it, |it| it.account_for(node)));
             let forfeits = &mut self.tables.additions.absences.forfeits;
             (awaited.into_iter())
                 .for_each(|it| forfeits.entry(it).or_default().extend(name.clone()));
@@ -71,7 +73,10 @@ impl State {
     /// Has a group wait for no holder that is given up.
     pub(super) fn write_off(&mut self, id: GroupId) -> Checked {
         let mut unheard = self.group(id)?.unheard.clone();
-        unheard.retain(|it| self.tables.additions.absences.given_up.contains(it));
+        let is_removed = |it: &NodeId| {
+            self.nodes().get(it).is_some_and(|it| it.is_removed) && !self.follows_first_rules()
+        };
+        unheard.retain(|it| self.tables.additions.absences.given_up.contains(it) || is_removed(it));
         unheard.into_iter().try_for_each(|it| self.forfeit(id, it))
     }
 

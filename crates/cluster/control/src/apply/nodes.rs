@@ -195,7 +195,15 @@ impl State {
 
     pub(super) fn drain(&mut self, id: NodeId, starts: u64) -> Checked {
         require(self.node(id)?.starts == starts, Refusal::Superseded)?;
+        if !self.follows_first_rules() {
+            self.check_floor(id)?;
+        }
         self.edit_node(id, |it| it.is_draining = true)
+    }
+
+    pub(super) fn stay(&mut self, id: NodeId, starts: u64) -> Checked {
+        require(self.node(id)?.starts == starts, Refusal::Superseded)?;
+        self.edit_node(id, |it| it.is_draining = false)
     }
 
     fn depose(&mut self, node: NodeId) {

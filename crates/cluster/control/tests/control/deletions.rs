@@ -333,6 +333,11 @@ fn a_node_leaves_with_a_hidden_job_only_if_no_other_can_take_it() {
         let (mut fleet, job, group) = finished(nodes, None);
         let leaving = fleet.nodes_of(group)[0];
         delete(&mut fleet, job);
+        if nodes == 5 {
+            // Only a dead one may leave fewer.
+            fleet.silent.insert(leaving);
+            fleet.wait(10_000);
+        }
         fleet.run(Command::Drain(leaving, 1)).unwrap();
         assert_eq!(fleet.run(Command::Remove(leaving)).is_ok(), nodes == 5);
         fleet.wait(10_000);

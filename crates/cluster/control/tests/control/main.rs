@@ -7,6 +7,7 @@ mod circuits;
 mod deletions;
 mod earlier;
 mod fleet;
+mod floor;
 mod format;
 mod hidden_copies;
 mod members;

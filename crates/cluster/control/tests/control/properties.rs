@@ -244,7 +244,7 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
         }
         assert_eq!(replayed, fleet.state, "seed {seed}");
     }
-    assert_eq!(accepted.len(), 23, "the seeds must try every command");
+    assert_eq!(accepted.len(), 24, "the seeds must try every command");
 }
 
 /// The commands that were sent before come again, in any order, while jobs are deleted and had back.

@@ -44,6 +44,7 @@ impl Host {
         status.joined = self.has_joined();
         status.control = self.control_status();
         let slots = self.0.slots.lock();
+        status.unmerged.clone_from(&slots.unmerged);
         let shown = || slots.groups.values().filter(|it| !slots.is_hidden(it));
         status.has_strays = shown().any(Slot::is_stray);
         let is_doubtful = |it: &Slot| it.tenure.may_lack_saved && it.source != Source::Inquiry;

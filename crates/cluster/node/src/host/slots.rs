@@ -28,6 +28,8 @@ pub(super) struct Slots {
     pub releases: Vec<(GroupId, u64)>,
     /// Those of its first orders that it has no log of, until control has been told.
     pub forfeits: Vec<GroupId>,
+    /// See [`NodeStatus::unmerged`](crate::NodeStatus::unmerged).
+    pub unmerged: std::collections::BTreeMap<GroupId, String>,
     /// The peers whose return is being watched for.
     pub watched: HashSet<NodeName>,
     /// Whether no log may be written.
