@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use regraft_node::{Client, Vouched};
+use regraft_node::{Client, GroupStatus, Vouched};
 use regraft_store::{Generations, GroupId, MAX_REPLICAS, Seat, quorum};
 use tokio::time::{sleep, timeout};
 
@@ -19,15 +19,16 @@ use crate::weighing::drain;
 /// How long a steward may be silent before it gets a deputy, and replicas before they count as away.
 const SILENCE: Duration = Duration::from_secs(2);
 
-async fn has_majority(client: Client, id: GroupId) -> bool {
+/// Whether the replicas of a group answer, and most of them so that it `holds`.
+async fn are_most(client: Client, id: GroupId, holds: fn(&GroupStatus) -> bool) -> bool {
     let Ok(group) = client.locate(id).await else {
         return false;
     };
     let asks = group.replicas.iter().map(|it| client.group_status(it, id));
     let answers = FuturesUnordered::from_iter(asks);
-    let ready = answers.filter(|it| std::future::ready(it.as_ref().is_ok_and(|it| it.ready)));
+    let fitting = answers.filter(|it| std::future::ready(it.as_ref().is_ok_and(holds)));
     let needed = quorum(group.replicas.len());
-    ready.take(needed).count().await == needed
+    fitting.take(needed).count().await == needed
 }
 
 impl Owner {
@@ -76,9 +77,18 @@ impl Owner {
 
     /// Whether most replicas of each of these `groups` answer. Control takes some seconds to find that they do not.
     pub(crate) async fn hears_majorities(&self, groups: &[GroupId]) -> bool {
+        !self.ask_most(groups, |it| it.ready).await.contains(&false)
+    }
+
+    /// Whether one of them goes on stale, as four replicas do after a restart. It cannot be [gathered](Owner::gather).
+    pub(crate) async fn hears_stale_majority(&self, groups: &[GroupId]) -> bool {
+        (self.ask_most(groups, |it| it.ready && it.stale).await).contains(&true)
+    }
+
+    async fn ask_most(&self, groups: &[GroupId], holds: fn(&GroupStatus) -> bool) -> Vec<bool> {
         let client = self.following.client_with(SILENCE);
-        let all = Vec::from_iter(groups.iter().map(|&it| has_majority(client.clone(), it)));
-        side_by_side(all).await.into_iter().all(|it| it)
+        let all = groups.iter().map(|&it| are_most(client.clone(), it, holds));
+        side_by_side(Vec::from_iter(all)).await
     }
 
     /// Returns once it has checked the gain of all the diffs that those `ended` groups and the searched ones have saved.

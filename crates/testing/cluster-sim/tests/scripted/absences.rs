@@ -376,3 +376,20 @@ fn a_circuit_whose_input_only_absent_holders_have_is_postponed() {
         Ok(())
     });
 }
+
+/// Four of five replicas that have restarted never vouch for a read, and control has no node to repair them with.
+#[test]
+fn a_group_that_goes_on_stale_does_not_keep_its_circuit_from_ending() {
+    run(1, 5, async |script| {
+        let (script, groups) = begin(script, 1, 30.0).await?;
+        cancel(&script, groups[0], &[0]).await?;
+        let end_ms = script.gained().await.rounds[0].terms.end_ms;
+        tokio::time::sleep_until(script.client.control().instant_of(end_ms - 500)).await;
+        script.set_paused(&[4], true);
+        for node in 0..4 {
+            script.order(node, |world, id| world.kill(id)).await;
+        }
+        assert_eq!(ending(&script).await?.after.two_qubit, 38);
+        Ok(())
+    });
+}

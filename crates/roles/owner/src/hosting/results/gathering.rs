@@ -7,6 +7,7 @@
 //! ```
 
 use regraft_control::Refusal;
+use regraft_store::GroupId;
 use tokio::time::{sleep, timeout};
 
 use super::{LAST_LOOK, Work};
@@ -54,6 +55,7 @@ impl Work {
             tokio::select! {
                 biased;
                 () = self.owner.gather(&groups) => return Ok(()),
+                () = self.await_staleness(&groups) => return Ok(()),
                 changed = self.await_change(tenure, &absences) => changed?,
             }
         }
@@ -63,6 +65,16 @@ impl Work {
     fn note_lack(&self) {
         if self.accepted().is_some_and(|it| !self.is_at_hand(&it)) {
             *self.lack.lock() = Some("a part of its search is on nodes that are away".into());
+        }
+    }
+
+    /// Control awaits nobody for a stale group, so nothing else would end the wait. The result is `incomplete`.
+    async fn await_staleness(&self, groups: &[GroupId]) {
+        loop {
+            sleep(4 * RETRY).await;
+            if self.owner.hears_stale_majority(groups).await {
+                return;
+            }
         }
     }
 
