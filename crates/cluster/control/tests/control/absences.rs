@@ -153,3 +153,20 @@ fn a_seat_that_moves_before_three_others_have_caught_up_again_leaves_its_holder_
         assert!(!fleet.state.seating(group).unwrap().may_lack_saved);
     }
 }
+
+/// Two of the four disks may have gone back. To wait for the fifth would have every blackout need an operator.
+#[test]
+#[should_panic(expected = "its reads are fresh")]
+fn known_issue_a_region_is_whole_again_after_a_blackout_that_one_holder_misses() {
+    let mut fleet = Fleet::new(15, 0);
+    let (_, group) = searched(&mut fleet, None);
+    let holders = fleet.nodes_of(group);
+    fleet.silent.insert(holders[4]);
+    for node in &holders[..4] {
+        let profile = fleet.state.nodes()[node].profile.clone();
+        fleet.run(Command::Join(profile, 1)).unwrap();
+    }
+    fleet.wait(70_000);
+    let may_lack = fleet.state.seating(group).unwrap().may_lack_saved;
+    assert!(may_lack, "its reads are fresh");
+}

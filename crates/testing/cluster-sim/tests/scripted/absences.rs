@@ -8,7 +8,7 @@ use regraft_control::{CircuitId, Command, Input, Submission};
 use regraft_job::stored::{FileGroup, InputManifest};
 use regraft_owner::Recipe;
 use regraft_report::CircuitReport;
-use regraft_simulator::Image;
+use regraft_simulator::{Cut, Image, World};
 use regraft_store::GroupId;
 use tokio::time::sleep;
 
@@ -29,6 +29,15 @@ async fn sides(script: &Script, group: GroupId) -> Result<(Vec<usize>, Vec<usize
     Ok((three, two))
 }
 
+/// Drops what the client sends to these `nodes`. A silent cut would deliver its saves when it heals.
+async fn shun(script: &Script, nodes: &[usize]) {
+    let client = script.order(script.nodes + 1, |_, id| id).await;
+    for &node in nodes {
+        let cut = move |world: &mut World, id| world.set_cut(client, id, Some(Cut::Rejecting));
+        script.order(node, cut).await;
+    }
+}
+
 /// Has two diffs saved and reported while two replicas are cut off, and then cuts off the others and the owner.
 /// Returns those.
 async fn report_and_part(script: &Script, group: GroupId, gates: i64) -> Result<Vec<usize>> {
@@ -36,6 +45,7 @@ async fn report_and_part(script: &Script, group: GroupId, gates: i64) -> Result<
     let owner = script.owner().await?;
     sleep(SPREADING).await;
     script.part(&two);
+    shun(script, &two).await;
     cancel(script, group, &[0, 2]).await?;
     expect_reported(script, gates, PATIENCE).await;
     far.extend((!far.contains(&owner)).then_some(owner));
@@ -46,15 +56,14 @@ async fn report_and_part(script: &Script, group: GroupId, gates: i64) -> Result<
 /// Has three replicas confirm a diff `at` some place while no other node hears them, and leaves them cut off.
 async fn confirm_apart(script: &Script, group: GroupId, at: u32) -> Result<Vec<usize>> {
     let (mut three, owner) = (script.replicas(group).await?, script.owner().await?);
-    three.retain(|&it| it != owner);
-    three.truncate(3);
+    three.sort_by_key(|&it| it == owner);
+    let two = three.split_off(3);
     let diff = cancellation(script, group, at).await?;
     let spec = script.client.locate(group).await?;
     sleep(SPREADING).await;
     let others = Vec::from_iter((0..=script.nodes).filter(|it| !three.contains(it)));
     script.cut(&three, &others);
-    script.cut(&[script.nodes + 1], &others);
-    sleep(seconds(0.1)).await;
+    shun(script, &two).await;
     for batch in regraft_store::Batch::of_diffs(&[diff], |_| false) {
         script.client.save(&spec, batch).await?;
     }
@@ -347,7 +356,7 @@ fn a_circuit_whose_input_only_absent_holders_have_is_postponed() {
         let two = Vec::from_iter(three.drain(..2));
         sleep(SPREADING).await;
         script.part(&two);
-        sleep(SPREADING).await;
+        shun(&script, &two).await;
         let mut writer = group.writer();
         let text = b"OPENQASM 2.0; include \"qelib1.inc\"; qreg q[2]; cx q[0],q[1];";
         let manifest = InputManifest {
