@@ -45,7 +45,7 @@ from regraft._qiskit_builder import builder_for, move, rebuild
 from regraft._qiskit_check import check_record, check_result
 from regraft._qiskit_errors import onto_better_qubits, success, with_errors
 from regraft._qiskit_fit import Fitter, OffTargetError
-from regraft._qiskit_layout import blank_like, is_applied, moved, record
+from regraft._qiskit_layout import blank_like, is_applied, is_surely_applied, moved, record
 from regraft._qiskit_lines import graph_of, lines_of
 from regraft._qiskit_open import opened
 from regraft._qiskit_phase import add_phase
@@ -144,13 +144,13 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         """The result for `circuit`. There is none if that is best left as it is."""
         options, dag = self._options.copy(), circuit_to_dag(circuit.copy_empty_like())
         placed = properties["layout"]
-        if placed is not None and not is_alone and not is_applied(placed, dag):
-            if options.get("layout") == "free":
+        if placed is not None and not is_alone:
+            if options.get("layout") == "free" and not is_surely_applied(properties, dag):
                 raise RegraftError(
                     "an earlier pass has chosen a layout that is not applied yet; run a pass with "
                     "a free layout after `ApplyLayout`"
                 )
-            placed = None
+            placed = placed if is_applied(placed, dag) else None
         if zero := options.get("zero"):
             options["zero"] = zero_on_wires(
                 zero,

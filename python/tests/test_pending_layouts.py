@@ -36,8 +36,21 @@ def test_zero_names_the_same_qubits_before_and_after_a_layout(sites: list[int], 
     assert report.after.two_qubit < report.before.two_qubit
 
 
-def test_a_free_layout_is_refused_while_another_is_pending() -> None:
-    (circuit := QuantumCircuit(QuantumRegister(2, "data"))).cx(0, 1)
+@pytest.mark.parametrize("name", ["data", "q"])
+def test_a_free_layout_is_refused_while_another_is_pending(name: str) -> None:
+    (circuit := QuantumCircuit(QuantumRegister(2, name))).cx(0, 1)
     passes = [SetLayout([1, 0]), RegraftPass(layout="free", tries=100), ApplyLayout()]
     with pytest.raises(RegraftError, match="not applied"):
         PassManager(passes).run(circuit)
+
+
+@pytest.mark.parametrize("sites", [[0, 1, 2], [1, 2, 0]])
+def test_a_free_layout_follows_one_that_is_applied_to_the_register_q(sites: list[int]) -> None:
+    circuit = QuantumCircuit(3)
+    circuit.ry(0.3, 0)
+    circuit.swap(0, 1)
+    circuit.cx(1, 2)
+    passes = [SetLayout(sites), ApplyLayout(), RegraftPass(layout="free", tries=1000, threads=1)]
+    result = PassManager(passes).run(circuit)
+    assert Operator.from_circuit(result).equiv(Operator(circuit))
+    assert result.num_nonlocal_gates() == 1
