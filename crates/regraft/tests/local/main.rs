@@ -4,6 +4,7 @@ mod batches;
 mod bodies;
 mod carrying;
 mod circuits;
+mod closed_folders;
 mod compressed;
 mod costs;
 mod depth;
