@@ -5,7 +5,8 @@ use rustc_hash::FxHashSet;
 
 use crate::body::{begins_a_body, ends_a_body};
 use crate::fences::begins_as_a_barrier;
-use crate::frame::Texts;
+use crate::frame::Frame;
+use crate::registers::Holds;
 use crate::words::{is_among, is_remark, words};
 
 /// Standard gates that change no qubit's value, and take no angle.
@@ -20,7 +21,8 @@ pub(crate) struct Conduct<'a> {
 }
 
 impl<'a> Conduct<'a> {
-    pub fn of(texts: &'a Texts) -> Self {
+    pub fn of(frame: &'a Frame) -> Self {
+        let texts = &frame.texts;
         let (mut diagonal, mut subroutines) = (Vec::from_iter(DIAGONAL.split(' ')), Vec::new());
         // A subroutine or a calibration may be defined by a statement.
         let all = texts.declarations.iter().chain(&texts.statements);
@@ -31,12 +33,7 @@ impl<'a> Conduct<'a> {
                 subroutines.extend((keyword == "def").then_some((name, text)));
             }
         }
-        let names = FxHashSet::from_iter(subroutines.iter().map(|it| it.0));
-        subroutines.retain(|(_, text)| {
-            returned_formula(text)
-                .is_none_or(|it| words(it).any(|it| it == "measure" || names.contains(it)))
-        });
-        let acting = subroutines.into_iter().map(|it| it.0).collect();
+        let acting = acting_among(subroutines, frame);
         Self { diagonal, acting }
     }
 
@@ -50,6 +47,35 @@ impl<'a> Conduct<'a> {
         self.only_orders(statement)
             || conditioned_gate(statement).is_some_and(|it| self.diagonal.contains(&it))
     }
+}
+
+/// The names of those `subroutines` of a `frame` that may act on qubits. Each comes with the text that defines it.
+fn acting_among<'a>(mut subroutines: Vec<(&'a str, &String)>, frame: &Frame) -> FxHashSet<&'a str> {
+    let mut acting = FxHashSet::default();
+    if subroutines.is_empty() {
+        return acting;
+    }
+    // A statement reaches a qubit only by one of these words, or by a hardware qubit's sign.
+    let mut quantum = FxHashSet::from_iter(["qubit", "qreg", "measure", "reset", "barrier"]);
+    quantum.extend(frame.holding(Holds::Qubits).map(|it| &*it.name));
+    let all = (frame.texts.declarations.iter()).chain(&frame.texts.statements);
+    for text in all.filter(|it| it.contains("let")) {
+        let pairs = words(text).zip(words(text).skip(1));
+        quantum.extend(pairs.filter(|it| it.0 == "let").map(|it| it.1));
+    }
+    let acts_itself = |text: &str| match returned_formula(text) {
+        Some(formula) => words(formula).any(|it| it == "measure"),
+        None => {
+            begins_a_body(text) || text.contains('$') || words(text).any(|it| quantum.contains(it))
+        }
+    };
+    let mut found = Vec::from_iter(subroutines.extract_if(.., |it| acts_itself(it.1)));
+    while !found.is_empty() {
+        acting.extend(found.iter().map(|it| it.0));
+        let calls_one = |it: &mut (_, &String)| words(it.1).any(|it| acting.contains(it));
+        found = subroutines.extract_if(.., calls_one).collect();
+    }
+    acting
 }
 
 /// The expression, if the `definition` of a subroutine only returns one.

@@ -127,7 +127,11 @@ impl Template {
         arguments: &[Real],
         wires: &[u32],
     ) -> Result<(), LowerError> {
-        if self.kept_gates.has(gate) {
+        // The definition of a standard gate with several angles adds to them.
+        let would_be_rounded = gate.origin != Origin::File
+            && arguments.len() > 1
+            && arguments.iter().any(Real::is_huge);
+        if self.kept_gates.has(gate) || would_be_rounded {
             return self.keep(gate, arguments, wires);
         }
         if gate_set.gives_outline && mark(gate, wires, gate_set, &mut self.gates) {

@@ -38,7 +38,8 @@ impl Library {
         let asymmetric = || gates.kinds().filter(|&kind| gates.is_asymmetric(kind));
         let can_turn = || self.reversals().next().is_some();
         // A swap in symmetric gates that no rule turns can only stay as it is lowered.
-        let written = match self.hides_directions() || asymmetric().next().is_some() || can_turn() {
+        let lowering_differs = self.hides_directions() || gates.keeps_cx();
+        let written = match lowering_differs || asymmetric().next().is_some() || can_turn() {
             true => WrittenDirections::read(source, gates, lowered.frame.era())?,
             false => WrittenDirections::of_lowered(lowered),
         };

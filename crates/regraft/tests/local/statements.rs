@@ -43,6 +43,9 @@ fn a_wrong_result_of_0_4_0_is_refused_and_neither_kept_nor_carried() {
         ("idle_outside_a_branch", ""),
         ("idle_in_a_branch", ""),
         ("idle_in_a_subroutine", ""),
+        ("idle_under_two_conditions", ""),
+        ("idle_without_an_else", ""),
+        ("large_angle_in_a_sum", ""),
         ("comment_after_verbatim", ""),
         ("call_in_a_verbatim_box", ""),
         ("swap_in_a_subroutine", "--coupling line.map"),
@@ -71,6 +74,9 @@ fn a_right_result_of_0_4_0_still_verifies() {
         ("formula_in_a_barrier", "--zero all"),
         ("never_idle", ""),
         ("busy_by_a_call", ""),
+        ("busy_in_both_branches", ""),
+        ("classical_call_in_a_barrier", "--zero all"),
+        ("large_angle_alone", ""),
         ("unchanged_in_a_timed_box", ""),
     ] {
         released(name).succeed(&format!("verify a.qasm out/a.qasm out/a.proof {options}"));
@@ -78,26 +84,17 @@ fn a_right_result_of_0_4_0_still_verifies() {
 }
 
 #[test]
-#[should_panic(expected = "only one of the two files acts on qubit")]
-fn known_issue_a_released_result_whose_qubit_is_busy_in_every_branch_is_refused() {
-    let verdict = released("busy_in_both_branches").run("verify a.qasm out/a.qasm out/a.proof");
-    assert!(
-        verdict.status.success(),
-        "{}{}",
-        String::from_utf8_lossy(&verdict.stdout),
-        stderr(&verdict)
-    );
-}
-
-#[test]
 fn a_zero_passes_a_barrier_unless_that_may_act_on_a_qubit() {
     let desk = Desk::new();
     let subroutines = "def mark(qubit a) -> int { x a; return 0; }
-        def pass(qubit a) -> int { return mark(a); } def one() -> int { return 1; }";
+        def pass(qubit a) -> int { return mark(a); } def one() -> int { return 1; }
+        def two() -> int { int n = one(); return n + 1; } def far() -> int { int n = pass(q[1]); return n; }";
     for (index, is_kept) in [
         ("mark(q[1])", true),
         ("pass(q[1])", true),
+        ("far()", true),
         ("(one())", false),
+        ("two()", false),
     ] {
         let body = format!("{subroutines} reset q[1]; barrier q[{index}]; cx q[1],q[2];");
         let result = optimized(&desk, &body, "--zero resets");
@@ -153,6 +150,46 @@ fn a_swap_that_calls_put_on_a_one_way_pair_in_both_orders_stays_a_swap() {
         result.contains("swap a, b;") && !result.contains("cx"),
         "{result}"
     );
+}
+
+#[test]
+fn such_a_file_verifies_if_it_comes_back_unchanged() {
+    let body = "def f(qubit a, qubit b) { swap a, b; t a; }
+        cx q[0], q[1]; swap q[1], q[2]; h q[0]; f(q[0], q[1]); f(q[2], q[1]);";
+    optimized(&Desk::new(), body, "--coupling line.map");
+}
+
+#[test]
+fn the_result_that_0_4_0_gave_such_a_file_gets_a_verdict() {
+    let line = "verify a.qasm out/a.qasm out/a.proof --coupling line.map";
+    let verdict = released("swap_called_both_ways").run(line);
+    assert!(matches!(verdict.status.code(), Some(0 | 1)));
+}
+
+#[test]
+fn no_swap_runs_against_a_map_where_the_library_cannot_express_cx() {
+    for two_qubit in ["gate cz cost 1\n", ""] {
+        let desk = Desk::new();
+        let rules = format!(
+            "regraft-rules 1\ngate rz cost 0\ngate x cost 0\n{two_qubit}x 0; x 0 -> nothing\n"
+        );
+        desk.write("own.rules", &rules);
+        desk.write("one.map", "0 1\n");
+        desk.write("both.map", "0 1\n1 0\n");
+        desk.write(
+            "a.qasm",
+            &format!("{HEADER}x q[0]; x q[0]; swap q[0],q[1];"),
+        );
+        let run = |line, map| desk.run(&format!("{line} --rules own.rules --coupling {map}.map"));
+        let (optimize, verify) = (
+            "optimize a.qasm --out out --tries 1k",
+            "verify a.qasm out/a.qasm out/a.proof",
+        );
+        let refused = run(optimize, "one");
+        assert!(!refused.status.success() && stderr(&refused).contains("cannot express `cx`"));
+        assert!(run(optimize, "both").status.success() && run(verify, "both").status.success());
+        assert_eq!(run(verify, "one").status.code(), Some(1));
+    }
 }
 
 /// The two-qubit depth of a `text` with one loop of so many `turns`, and one statement to a line.

@@ -21,7 +21,9 @@ use std::io::Write;
 use std::sync::OnceLock;
 
 use regraft_circuit::codec::{DecodeError, Reader};
-use regraft_circuit::{Directions, Extent, FileBytes, Gates, NonClifford, SlicedCircuit};
+use regraft_circuit::{
+    Directions, Extent, FileBytes, Gates, HugeAngles, NonClifford, SlicedCircuit,
+};
 use regraft_qasm::{
     Basis, Program, Vocabulary, WrittenCounts, WrittenDirections, read_sliced, with_blocks_kept,
     write_qasm, written_extent,
@@ -373,6 +375,10 @@ impl Original {
         }
         if !self.allows_depth(|| result.depths()[1]) || !self.allows_run_of(result) {
             return Ok(Some(Unchanged::TooDeep));
+        }
+        // Only an earlier release's diffs, or a gate's one spelling, make such a sum.
+        if HugeAngles::of(result).is_some_and(|it| it.has_a_sum_beyond(&self.sliced())) {
+            return Ok(Some(Unchanged::RoundedAngle));
         }
         self.how_worse(result)
     }

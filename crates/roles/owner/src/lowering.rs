@@ -10,7 +10,8 @@ use regraft_circuit::{
     Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, RoutedCode, SlicedCircuit,
 };
 use regraft_qasm::{
-    Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in, with_blocks_kept,
+    Basis, Era, Program, Vocabulary, WrittenDirections, before_shallow_seals, kept_blocks,
+    read_input_within, read_qasm_as_in, with_blocks_kept, with_shallow_seals,
 };
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::time::Instant;
@@ -81,6 +82,9 @@ pub fn lower_after<G: Into<SlicedCircuit>>(
     }
     let marked = recipe.kept_gates.imposed_on(&text)?;
     let text = marked.as_deref().unwrap_or(&text);
+    let has_begun_with_bodies = recipe.is_of_0_4_0 && !recipe.keeps_blocks;
+    let shallow = (has_begun_with_bodies.then(|| with_shallow_seals(text))).flatten();
+    let text = shallow.as_deref().unwrap_or(text);
     lower_text(precedent, text, (recipe, libraries), read)
 }
 
@@ -133,7 +137,8 @@ fn is_called_both_ways(
     recipe: &Recipe,
     library: &Library,
 ) -> anyhow::Result<bool> {
-    if program.frame.formal_wires().is_empty() {
+    // The diffs of a job that has begun are about its bodies. Its result is still held to the directions.
+    if program.frame.formal_wires().is_empty() || recipe.is_of_0_4_0 {
         return Ok(false);
     }
     let pairs = recipe.coupling.for_input(program, library, text)?;
@@ -222,6 +227,15 @@ fn with_its_terms(
 ) -> anyhow::Result<(Original, bool)> {
     let (library, map) = (shared.checker.library(), recipe.coupling.map());
     let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| Arc::new(it.kept));
+    if let Some(pairs) = pairs.as_ref().filter(|_| library.gate_set().keeps_cx()) {
+        let written = WrittenDirections::read(text, library.gate_set(), program.frame.era())?;
+        if let Some([a, b]) = written.first_kept_against(pairs.directions(), &program.frame) {
+            bail!(
+                "a swap needs a `cx` from qubit {a} to {b}, a direction that the device may lack, and \
+                 the library cannot express `cx` to turn it round; define it there, or give --coupling all"
+            );
+        }
+    }
     let most = (program.circuit.as_listed()).map_or(MAX_SLICED_GATES, |_| MAX_GATES);
     ensure!(
         fits_once_spelt(&program.circuit, library, shared.growth, most),
@@ -238,6 +252,8 @@ fn with_its_terms(
     let mut input = Original::new(program, shared.checker.clone(), pairs);
     input.known_zeros = recipe.zero.for_frame(&input.frame)?;
     (input.held, input.is_on_a_map) = (held, Some(map.is_some()));
+    let today = before_shallow_seals(text).map(|it| kept_blocks(it, Era::Current));
+    input.sealed = today.transpose()?;
     input.has_default_depth = recipe.max_depth == MaxDepth::Auto;
     Ok((input, is_routed))
 }
@@ -358,6 +374,24 @@ mod tests {
         let gates = input.checker.library().gate_set();
         let (then, _) = read_qasm_as_in(text, gates, Era::Third).unwrap();
         assert!(then.circuit == *input.circuit() && input.frame.matches(&then.frame));
+    }
+
+    #[test]
+    fn a_job_of_0_4_0_is_lowered_as_it_was_then_and_may_not_change_what_is_sealed() {
+        let file = |body: &str| {
+            let head = "OPENQASM 3.0; include \"stdgates.inc\"; qubit[2] q;";
+            format!("{head} def f(qubit a, qubit b) {{ {body} }} box[9ns] {{ f(q[0], q[1]); }}")
+        };
+        let (text, mut stored) = (file("cx a,b; cx a,b;"), Recipe::default().to_bytes());
+        stored[0] = 5;
+        let recipe = Recipe::from_bytes(&stored, None).unwrap();
+        let lowered = lower(text.as_bytes(), &recipe, &Default::default(), read_whole);
+        let input = lowered.unwrap().input;
+        let gates = input.checker.library().gate_set();
+        let (then, _) = read_qasm_as_in(text.as_bytes(), gates, Era::Fourth).unwrap();
+        assert!(then.circuit == *input.circuit() && input.frame.era() == Era::Fourth);
+        assert!(input.check_sealed(text.as_bytes()).is_ok());
+        assert!(input.check_sealed(file("").as_bytes()).is_err());
     }
 
     #[test]

@@ -42,6 +42,8 @@ pub struct Original {
     pub has_default_depth: bool,
     /// The gates that the search must leave.
     pub held: Held,
+    /// The [blocks](regraft_qasm::kept_blocks) that its result must have, if it was read with fewer of them sealed.
+    pub(crate) sealed: Option<Vec<String>>,
     /// What its result must be no worse than.
     pub baseline: Baseline,
     /// How many gates it has, once lowered.
@@ -80,6 +82,7 @@ impl Original {
             executed_depth: None,
             has_default_depth: false,
             held: Held::default(),
+            sealed: None,
             size: circuit.size(),
             is_piece: false,
             source: None,

@@ -72,7 +72,10 @@ fn examine(
     claimed: &CircuitReport,
 ) -> anyhow::Result<Figures> {
     let proof = bytes_of(proof)?;
-    let (verified, result) = verify(original, input, [&bytes_of(circuit)?, &proof])?;
+    let text = bytes_of(circuit)?;
+    let (verified, result) = verify(original, input, [&text, &proof])?;
+    original.check_sealed(&text)?;
+    drop(text);
     let after = Counts::of(
         &result.circuit,
         original.checker.library().result_gates(),

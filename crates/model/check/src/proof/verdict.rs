@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Circuit, Coupling, Gates};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates, HugeAngles};
 use regraft_diff::root_id;
 use regraft_qasm::{Basis, Frame, KnownZeros, Program};
 use regraft_rules::Library;
@@ -87,6 +87,9 @@ fn lead(
     (proof, coupling, is_early): (&[u8], Option<&Coupling>, bool),
 ) -> Result<(Verified, Result<(), ProofError>), ProofError> {
     let verified = verify_placed(checker, (start, output), proof, coupling)?;
+    if HugeAngles::of(&output.circuit).is_some_and(|it| it.has_a_sum_beyond(&start.circuit)) {
+        return Err(ProofError::RoundedAngle);
+    }
     Ok((verified, check_read_alike(start, output, is_early)))
 }
 

@@ -21,6 +21,8 @@ pub(crate) struct Bodies {
     pub are_refused: bool,
     pub executions: Executions,
     pub placements: Unstored<Placements>,
+    /// Whether they were found in [`Era::Fourth`].
+    pub have_shallow_seals: Unstored<bool>,
 }
 
 impl Frame {
@@ -32,6 +34,7 @@ impl Frame {
     /// The era in which to read its file again, or a result of it, so that the same blocks are bodies.
     pub fn era(&self) -> Era {
         match self.has_bodies() {
+            true if self.bodies.have_shallow_seals.0 => Era::Fourth,
             true => Era::Current,
             false => Era::Third,
         }

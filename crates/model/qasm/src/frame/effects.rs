@@ -52,7 +52,7 @@ impl Frame {
         resets: impl Fn(&str) -> bool,
         is_subroutine: impl Fn(&str) -> bool,
     ) -> Effects {
-        let conduct = Conduct::of(&self.texts);
+        let conduct = Conduct::of(self);
         let effect = |(statement, text): (usize, &String)| Effect {
             begins: kind_of_body(text),
             ends: ends_a_body(text),

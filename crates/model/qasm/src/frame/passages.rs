@@ -22,7 +22,7 @@ impl Frame {
     pub fn passages(&self) -> impl FnMut(&Gate) -> Passage {
         // The rungs of a ladder that have led to its apex, those that are still to follow it, and its passage.
         let (mut down, mut up, mut ladder) = (0_usize, 0_usize, Passage::Forgets);
-        let conduct = Conduct::of(&self.texts);
+        let conduct = Conduct::of(self);
         move |gate| {
             if gate.op.kind != Kind::FENCE {
                 return Passage::Forgets;

@@ -22,11 +22,11 @@ impl Frame {
     /// A qubit on which some run of this file has a gate and the same run of its `result` has none, or the other
     /// way round, since they have it in other [branches](crate::branches).
     pub fn first_idle_in_a_branch(&self, result: &Frame) -> Option<u32> {
-        let [ours, theirs] = [self, result].map(|it| &it.manner.uses.0);
+        let uses = [self, result].map(|it| &it.manner.uses.0);
+        let [ours, theirs] = uses.map(|it| it.whichever_runs());
         let is_sure = |wire: u32| {
-            [ours, theirs]
-                .iter()
-                .all(|it| it.actions.contains(&wire) || it.gates.contains(&(TOP, wire)))
+            (uses.iter().zip([&ours, &theirs]))
+                .all(|(it, gates)| it.actions.contains(&wire) || gates.contains(&(TOP, wire)))
         };
         let in_doubt = |wire: u32| match self.formal_wires().contains(&wire) {
             _ if is_sure(wire) => None,
@@ -35,7 +35,7 @@ impl Frame {
                 .find(|&it| !is_sure(it)),
             false => Some(wire),
         };
-        let differing = ours.gates.symmetric_difference(&theirs.gates);
+        let differing = ours.symmetric_difference(&theirs);
         (differing.filter(|it| it.0 != TOP)).find_map(|it| in_doubt(it.1))
     }
 

@@ -17,6 +17,7 @@ use crate::kept_gates::KeptGates;
 use crate::lexer::{Cursor, Token, refuse_ambiguous_comments};
 use crate::limits::max_long_angle_bytes;
 use crate::registers::Registers;
+use crate::shallow;
 use crate::template::LowerError;
 use crate::verbatim::bodies::Opening;
 use crate::verbatim::seals::Seals;
@@ -50,6 +51,9 @@ pub(crate) fn read_packing(
     let mut cursor = Cursor::new(text);
     if let Purpose::Phase(era) | Purpose::Outline(era) = purpose {
         cursor.era = era;
+    }
+    if text.starts_with(shallow::MARK) {
+        cursor.era = cursor.era.min(Era::Fourth);
     }
     let (stated, minor_version) = header(&mut cursor)?;
     let is_marked = text[..cursor.start()].contains(KEEPING_MARK);

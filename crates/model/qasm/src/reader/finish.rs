@@ -105,6 +105,7 @@ impl Reader<'_> {
             are_refused: self.opened.is_refused,
             executions: std::mem::take(&mut fences.runs).finish(),
             placements: Unstored(placements),
+            have_shallow_seals: Unstored(cursor.era == Era::Fourth),
         };
         let [mut statements, standard_statements] =
             fences.finish((&mut packed, &mut gates), totals);

@@ -12,7 +12,7 @@ use regraft_circuit::{Cost, Directions, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice, bytes_of};
 use regraft_qasm::{
     Basis, Era, KeptGates, Program, QasmError, SlicedFile, WrittenDirections, ZeroList,
-    read_as_written, read_sliced_as_in,
+    kept_blocks, read_as_written, read_sliced_as_in, with_blocks_kept,
 };
 use regraft_rules::{Library, RulesChoice};
 
@@ -115,7 +115,8 @@ fn verdict_by(
         ensure!(
             match era {
                 Era::Current | Era::Third => true,
-                Era::Fourth => keeps_what_is_sealed([text, result], gates)?,
+                Era::Fourth =>
+                    kept_blocks(text, Era::Current)? == kept_blocks(result, Era::Current)?,
                 Era::Second | Era::First => is_beyond_doubt([text, result, file], gates)?,
             },
             "{}: earlier releases read it otherwise",
@@ -125,8 +126,11 @@ fn verdict_by(
     };
     let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
     let is_the_input = || {
-        let [ours, theirs] =
-            [text, result].map(|it| read_as_written(it, library.result_gates()).ok());
+        let as_written = |text: &[u8]| match era <= Era::Third {
+            true => read_as_written(&with_blocks_kept(text), library.result_gates()),
+            false => read_as_written(text, library.result_gates()),
+        };
+        let [ours, theirs] = [text, result].map(|it| as_written(it).ok());
         ours.zip(theirs)
             .is_some_and(|(a, b)| a.circuit == b.circuit && a.frame.is_written_like(&b.frame))
     };
@@ -204,12 +208,6 @@ fn verdict_by(
     }))
 }
 
-/// Whether a `result` has all that its `input` must keep as written, though its release sealed less.
-fn keeps_what_is_sealed([input, result]: [&[u8]; 2], gates: &Basis) -> anyhow::Result<bool> {
-    let kept = |text| read(text, gates, Era::Current).map(|it| it.program.kept_statements());
-    Ok(kept(input)? == kept(result)?)
-}
-
 /// Whether an earlier era may vouch for a `result`. Today it must read as it did in the second, or else
 /// be its `input`.
 fn is_beyond_doubt([input, result, file]: [&[u8]; 3], gates: &Basis) -> anyhow::Result<bool> {
@@ -238,7 +236,7 @@ fn first_run_against(
     let against =
         WrittenDirections::read(result, gates, era)?.first_directed_gate_against(directions);
     let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
-    if against.is_none() || !gates.kinds().any(is_symmetric) {
+    if against.is_none() || gates.keeps_cx() || !gates.kinds().any(is_symmetric) {
         return Ok(against);
     }
     // The usual definition of a symmetric gate has directions that the device's own gate has not. So only
