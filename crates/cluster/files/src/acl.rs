@@ -7,20 +7,20 @@ use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use rustix::io::{Errno, Result};
 
 const ATTRIBUTE: &str = "system.posix_acl_access";
+/// Linux allows no attribute more.
+const MOST_BYTES: usize = 64 << 10;
 
 /// Gives `file` the ACL of `model`, or none if that has none. A new file may have one from its folder.
 pub(crate) fn copy(model: &Path, file: &File) -> Result<()> {
     let has_none = |error| matches!(error, Errno::NODATA | Errno::NOTSUP);
-    let mut acl = match getxattr(model, ATTRIBUTE, &mut [0_u8; 0][..]) {
-        Ok(length) => vec![0; length],
+    let mut acl = vec![0_u8; MOST_BYTES];
+    match getxattr(model, ATTRIBUTE, &mut acl[..]) {
+        Ok(length) => fsetxattr(file, ATTRIBUTE, &acl[..length], XattrFlags::empty()),
         Err(error) if has_none(error) => {
-            return fremovexattr(file, ATTRIBUTE)
-                .or_else(|it| has_none(it).then_some(()).ok_or(it));
+            fremovexattr(file, ATTRIBUTE).or_else(|it| has_none(it).then_some(()).ok_or(it))
         }
-        Err(error) => return Err(error),
-    };
-    let length = getxattr(model, ATTRIBUTE, &mut acl[..])?;
-    fsetxattr(file, ATTRIBUTE, &acl[..length], XattrFlags::empty())
+        Err(error) => Err(error),
+    }
 }
 
 #[cfg(test)]
