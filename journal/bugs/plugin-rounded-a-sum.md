@@ -11,3 +11,5 @@
 **Cost.** Where Qiskit's stage is better, it runs once more and is judged after each pass that changes the circuit. That was not timed. A long run of commuting rotations can hold a small sum by chance, and then the plugin warns and keeps its own result.
 
 **Test.** `test_the_plugin_rounds_no_sum_of_angles_away`, which fails without the fix.
+
+**A second model tester** found sums of up to 1.25e-4 still dropped: Qiskit divides a sum by 4 pi before it compares that with 1e-5. The plugin now does too, and the test has such a sum.

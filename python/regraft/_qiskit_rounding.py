@@ -24,6 +24,8 @@ from regraft._qiskit_splice import has_blocks
 # What rounding leaves of an angle that is 0, and the largest that the stage takes for 0.
 _NOISE = 1e-10
 _DROPPED = 1e-5
+# It measures a sum against that in units of 4 pi.
+_DROPPED_SUM = 2 * tau * _DROPPED
 
 # For each axis: a rotation about it, the multiples to which the stage rounds a sum, and the gates
 # that it adds up, with their angles if those are fixed.
@@ -58,8 +60,9 @@ def _is_rounded(circuit: QuantumCircuit) -> bool:
     simpler gate."""
     gates = (step for step in every_step(circuit) if step.is_standard_gate())
     angles = (it for step in gates for it in step.params if isinstance(it, float))
-    gaps = (*(abs(remainder(it, tau)) for it in angles), *_sums(circuit))
-    if any(_NOISE < it < _DROPPED for it in gaps):
+    if any(_NOISE < abs(remainder(it, tau)) < _DROPPED for it in angles):
+        return True
+    if any(_NOISE < it < _DROPPED_SUM for it in _sums(circuit)):
         return True
     merged = PassManager([Collect2qBlocks(), ConsolidateBlocks(force_consolidate=True)])
     for step in every_step(merged.run(circuit)):

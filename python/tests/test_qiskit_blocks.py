@@ -177,9 +177,10 @@ def test_the_plugin_is_no_worse_than_the_stage_that_it_replaces(
     assert_runs_alike(ours, circuit, LINE)
 
 
+@pytest.mark.parametrize("rest", [8e-6, 1.2e-4])
 @pytest.mark.parametrize("parts", [(0.3, -0.3), (0.3, 0.4, -0.7), (pi / 4, -pi / 4)])
 def test_the_plugin_rounds_no_sum_of_angles_away(
-    parts: tuple[float, ...], monkeypatch: pytest.MonkeyPatch
+    parts: tuple[float, ...], rest: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     circuit = QuantumCircuit(3)
     add_six_that_are_three(circuit)
@@ -188,7 +189,7 @@ def test_the_plugin_rounds_no_sum_of_angles_away(
         circuit.rz(part, 1)
         circuit.cz(1, [0, 2])
         circuit.sx([0, 2])
-    circuit.rz(parts[-1] + 8e-6, 1)
+    circuit.rz(parts[-1] + rest, 1)
     ours, theirs = stages(monkeypatch)
     with pytest.warns(RuntimeWarning, match="rounds its angles"):
         results = [ours.run(circuit), theirs.run(circuit)]
