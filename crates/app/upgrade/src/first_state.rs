@@ -32,7 +32,10 @@ pub(crate) fn first_state(
     folders: &Folders,
     absent: impl Fn(&str) -> Profile,
 ) -> Result<State, String> {
-    if folders.values().all(Holdings::is_empty) {
+    let is_empty = folders.values().all(Holdings::is_empty);
+    // Empty folders say nothing of those that are away, but an operator who recovers control has given those up.
+    let is_given_up = is_empty && state.version().recoveries > 0;
+    if catalogue.is_empty() && is_empty || is_given_up || is_past(catalogue, folders) {
         return Ok(state);
     }
     let heard = (0..)
@@ -53,6 +56,9 @@ pub(crate) fn first_state(
             silent.join(", ")
         ));
     }
+    if is_empty {
+        return Ok(state);
+    }
     let spares = add_jobs(&mut state, &disks, folders, absent)?;
     let starts = Earlier::Imported(disks.into_iter().flat_map(|it| it.starts).collect());
     state.apply(Proposal::V2 {
@@ -62,6 +68,14 @@ pub(crate) fn first_state(
             .into(),
     });
     Ok(state)
+}
+
+/// Whether the import has taken place, under a control that is lost. What is left of the old files is then out of
+/// date, and the groups' present holders have the jobs adopted.
+fn is_past(catalogue: &[&str], folders: &Folders) -> bool {
+    let heard = catalogue.iter().filter_map(|it| folders.get(it));
+    let awaiting = heard.filter(|it| !it.catalogue.starts.is_empty());
+    folders.values().any(|it| !it.opened.is_empty()) && awaiting.count() < quorum(catalogue.len())
 }
 
 /// Adds the jobs in `folders` to `state`, with the deletions that the catalogue's `disks` bear out. It returns their

@@ -93,6 +93,10 @@ impl Leader<'_> {
                 Answer::Jobs(self.read_jobs(list).await??)
             }
             Request::Watch(job, since) => self.watch(job, since).await?,
+            Request::Circuits(job) => {
+                let circuits = log.read(|state| state.circuits_of(job).map(Vec::from));
+                Answer::Circuits(circuits.await?.ok_or(Refusal::NoSuchJob)?)
+            }
             Request::Circuit(id) => Answer::Brief(log.read(|state| state.brief(id)).await??.into()),
             Request::Start(fence) => self.start(fence).await?,
             Request::Groups(job) => Answer::Groups(log.read(|state| state.seatings(job)).await?),

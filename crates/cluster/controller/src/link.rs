@@ -304,6 +304,14 @@ impl Link {
         }
     }
 
+    /// The circuits of `job`, even if it is hidden.
+    pub async fn circuits(&self, job: JobKey) -> Result<Vec<regraft_control::Circuit>, Error> {
+        match self.ask(&Request::Circuits(job)).await? {
+            Answer::Circuits(circuits) => Ok(circuits),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// All jobs, in no order.
     pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
         match self.ask(&Request::Jobs).await? {

@@ -94,6 +94,8 @@ pub enum Request {
     Relay(Vec<u8>),
     /// For how long has it run? Any node answers.
     Uptime,
+    /// What are this job's circuits, even if it is hidden?
+    Circuits(JobKey),
 }
 
 impl Request {
@@ -196,6 +198,8 @@ pub enum Answer {
     Time(Option<u64>),
     /// To [`Request::Uptime`].
     Uptime(crate::timekeeping::Uptime),
+    /// To [`Request::Circuits`].
+    Circuits(Vec<regraft_control::Circuit>),
 }
 
 /// Why there is no answer.

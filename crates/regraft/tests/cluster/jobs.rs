@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod memory;
+mod recovered;
 mod sending;
 pub mod shortage;
 pub mod submitted;

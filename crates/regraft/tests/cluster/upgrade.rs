@@ -1,7 +1,9 @@
 //! Whole clusters that earlier releases wrote, started on this one. `upgrade/make-fixture` says what is in them.
 
 mod emptied;
+mod in_turn;
 mod kinds;
+mod recovered;
 mod set_aside;
 mod stranded;
 mod undone;

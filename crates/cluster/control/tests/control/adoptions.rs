@@ -120,3 +120,21 @@ fn a_purged_job_that_a_node_retains_stays_until_it_is_deleted_and_no_late_comman
         assert_eq!(fleet.state.fate("night"), Fate::Purged(names));
     }
 }
+
+#[test]
+fn a_result_that_is_found_replaces_the_failure_of_a_circuit_whose_upload_was_lost() {
+    let (mut fleet, found, _) = forgotten();
+    let mut unsent = found.clone();
+    unsent.circuits[0].input = None;
+    unsent.circuits[0].ending = Some(Ending::Failed("it was not uploaded in time".into()));
+    let ending = |fleet: &Fleet| fleet.state.jobs()[&found.job].circuits[0].ending.clone();
+    adopt(&mut fleet, &unsent).unwrap();
+
+    let (now_ms, commands) = (0, found.clone().commands());
+    fleet.state.apply(Proposal::V1 { now_ms, commands });
+    assert_eq!(ending(&fleet), unsent.circuits[0].ending);
+    for adoption in [&found, &unsent] {
+        adopt(&mut fleet, adoption).unwrap();
+        assert_eq!(ending(&fleet), found.circuits[0].ending);
+    }
+}

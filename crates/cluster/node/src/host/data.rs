@@ -1,5 +1,6 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod imported;
 mod libraries;
 mod reserve;
 mod seats;
@@ -207,6 +208,7 @@ impl DataFolder {
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
             UNDELETE_FILE,
+            imported::FOLDER,
         ];
         let is_own = |entry: fs::DirEntry| own.iter().any(|name| entry.file_name() == *name);
         let is_all_own = read_dir(&self.path)?.into_iter().all(is_own);

@@ -18,6 +18,7 @@ mod group;
 mod head_start;
 mod health;
 mod holding;
+mod imported;
 mod inbox;
 pub(crate) mod membership;
 mod merging;
@@ -90,6 +91,7 @@ struct Shared {
     has_reports: Notify,
     has_inquiries: Notify,
     has_unmentioned: Notify,
+    has_new_tenures: Notify,
     plug: Mutex<Plug>,
     pool: Pool,
     assistants: Assistants,
@@ -147,6 +149,7 @@ impl Host {
             has_reports: Notify::new(),
             has_inquiries: Notify::new(),
             has_unmentioned: Notify::new(),
+            has_new_tenures: Notify::new(),
             plug: Mutex::default(),
             pool: Pool::new(),
             assistants: Assistants::new(),

@@ -8,6 +8,7 @@ use regraft_store::planted::Bug;
 
 use super::Host;
 use super::head_start::HeadStart;
+use super::imported::is_imported;
 use super::resting::Rest;
 use super::slots::{Slot, Slots, Source};
 use super::tenure::Tenure;
@@ -27,6 +28,7 @@ impl Host {
         ids.iter().for_each(|&id| self.reconcile(slots, id));
         self.spawn(self.clone().inquire());
         self.spawn(self.clone().offer_unmentioned());
+        self.spawn(self.clone().keep_imported());
         self.spawn(self.clone().scrub());
         self.spawn(self.clone().purge_for_room());
         self.spawn(self.clone().read_resting(ids));
@@ -109,6 +111,11 @@ impl Host {
                 deleted.push(id);
             }
             deleted.into_iter().for_each(|id| self.reconcile(slots, id));
+        }
+        let has_imported =
+            || (assignment.groups.values()).any(|it| is_imported(it.job, &it.job_id));
+        if assignment.jobs.is_some() || has_imported() {
+            self.0.has_new_tenures.notify_one();
         }
         if !is_older {
             self.0.has_inquiries.notify_one();
