@@ -115,3 +115,12 @@ mod tests {
         assert!(stranger.bind(&address.into()).is_err());
     }
 }
+
+/// Does `edit` to the file `owner` of a stopped node's `data` folder, as if the node had always had that.
+pub fn edit_owner_file(data: &std::path::Path, edit: impl FnOnce()) {
+    let edit = || {
+        edit();
+        Ok(())
+    };
+    crate::host::membership::keeping_home(data, edit).expect("the folder has that file");
+}

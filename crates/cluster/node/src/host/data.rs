@@ -132,7 +132,7 @@ impl DataFolder {
         };
         *self.is_earlier.lock() = true;
         if member.is_some() || !owner::is_earlier(&found, name, cluster) {
-            self.raise_format()?;
+            super::membership::keeping_home(&self.path, || self.raise_format())?;
         }
         Ok(())
     }

@@ -33,6 +33,7 @@ pub(crate) use self::founding::Consent;
 pub use self::import::{Import, JobIds};
 use self::record::Keeper;
 pub(super) use self::record::cluster_of;
+pub(crate) use self::record::keeping_home;
 pub use self::record::{check_member_file, sample_member_files};
 use super::Host;
 use crate::Member;

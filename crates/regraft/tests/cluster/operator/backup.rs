@@ -266,3 +266,32 @@ fn a_refused_start_leaves_an_earlier_releases_keys_and_ports() {
     expect_failure(cluster.try_up(1), 2, "cannot shrink");
     assert!(files() == before);
 }
+
+#[test]
+fn an_upgrade_from_format_5_is_no_restore() {
+    let cluster = Cluster::new(5);
+    cluster.create_pairs(1);
+    let nodes = ["node0", "node1", "node2", "node3", "node4"];
+    let owner = |node: &str| cluster.path(node).join("data/owner");
+    let set_format = |node: &str| {
+        let text = std::fs::read_to_string(owner(node)).unwrap();
+        std::fs::write(owner(node), text.replace("format 6", "format 5")).unwrap();
+    };
+    cluster.kill_all(&nodes);
+    for node in nodes {
+        let data = cluster.path(node).join("data");
+        regraft_node::testing::edit_owner_file(&data, || set_format(node));
+    }
+    // Copies would need all five.
+    let _nodes = Vec::from_iter(nodes[1..].iter().map(|node| cluster.run(node)));
+    eventually("control has a leader", || {
+        let status = cluster.command(&["status", "--json"]).output().unwrap();
+        let status = serde_json::from_slice::<serde_json::Value>(&status.stdout);
+        status.is_ok_and(|it| it["control"]["leader"].is_string())
+    });
+    assert!(
+        std::fs::read_to_string(owner("node1"))
+            .unwrap()
+            .ends_with("format 6\n")
+    );
+}

@@ -85,6 +85,21 @@ pub(in crate::host) fn cluster_of(data: &Path) -> Option<String> {
     Some(Record::decode(&std::fs::read(data.join(MEMBER_FILE)).ok()?)?.cluster)
 }
 
+/// Does `rewrite` to the file `owner` of the folder `data`. A folder that was no copy does not become one by that.
+pub(crate) fn keeping_home<T>(
+    data: &Path,
+    rewrite: impl FnOnce() -> io::Result<T>,
+) -> io::Result<T> {
+    let (owner, path) = (data.join(OWNER_FILE), data.join(MEMBER_FILE));
+    let (before, outcome) = (identity(&owner)?, rewrite()?);
+    let record = std::fs::read(&path).ok().and_then(|it| Record::decode(&it));
+    if let Some(record) = record.filter(|it| it.home == Some(before)) {
+        let home = Some(identity(&owner)?);
+        let _or_it_passes_for_a_copy = write_private(&path, &Record { home, ..record }.encode());
+    }
+    Ok(outcome)
+}
+
 fn seal(body: &[u8]) -> Vec<u8> {
     [TITLE, &BlobId::of(body).0, body].concat()
 }
