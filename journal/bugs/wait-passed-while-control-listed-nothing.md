@@ -6,8 +6,10 @@
 
 **Cause.** The wait looked at the nodes and the advice, and not at that error. Without control's list of jobs it cannot know what the nodes should hold.
 
-**Fix.** That error fails the wait too. The advice still does not name the lack of storing machines.
+**Fix.** That error fails the wait too, and so does a cluster with under three storing machines, which the advice names.
+
+**Wrong guess.** The error alone seemed enough. But if the cluster file is edited under running nodes, control lists its jobs, and still none can begin.
 
 **Cost.** None.
 
-**Test.** `a_wait_fails_while_control_cannot_list_its_jobs`.
+**Test.** `a_wait_fails_while_too_few_machines_store`.

@@ -73,6 +73,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
             ))
         }));
         all.extend(on_voters_zones(overview));
+        all.extend(on_storing_machines(survey));
         let live = Vec::from_iter(survey.nodes.iter().filter(|it| it.samples.is_ok()));
         let listed = live
             .iter()
@@ -84,6 +85,15 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
         }));
     }
     all
+}
+
+fn on_storing_machines(survey: &Survey) -> Option<Advice> {
+    let machines = BTreeSet::from_iter(survey.storing().map(|it| &it.0.profile.machine)).len();
+    (machines < SAVED_COPIES && !survey.cluster.allows_few_hosts()).then(|| {
+        pressing(format!(
+            "a job needs {SAVED_COPIES} storing machines, and the cluster has {machines}: add some, or let more of them store"
+        ))
+    })
 }
 
 fn on_voters_zones(overview: &Overview) -> Option<Advice> {

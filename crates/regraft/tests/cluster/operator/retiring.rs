@@ -196,19 +196,16 @@ fn the_replacement_of_a_node_that_hangs_is_reached_at_its_new_address() {
 }
 
 #[test]
-fn a_wait_fails_while_control_cannot_list_its_jobs() {
+fn a_wait_fails_while_too_few_machines_store() {
     let cluster = Cluster::new(5);
     let file = cluster.path("cluster.toml");
     let text = std::fs::read_to_string(&file).unwrap();
     std::fs::write(file, text.replacen("store = true", "store = false", 3)).unwrap();
-    eventually("control can confirm nothing", || {
-        let output = cluster
-            .command(&["status", "--json", "--timeout=2s"])
-            .output();
-        let status: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
-        status["control"]["error"].is_string() && status["advice"] == json!([])
+    eventually("the wait fails, and says why", || {
+        let waited = wait(&cluster, "1s");
+        let said = String::from_utf8_lossy(&waited.stderr);
+        waited.status.code() == Some(1) && said.contains("a job needs 3 storing machines")
     });
-    assert_eq!(wait(&cluster, "1s").status.code(), Some(1));
 }
 
 #[test]
