@@ -199,3 +199,14 @@ def test_known_issue_a_free_layout_takes_a_random_circuit_for_syndrome_extractio
     write_circuit("a.qasm", 4, gates)
     write_line_map("line.map", 4)
     succeeds(run(f"optimize a.qasm {BRIEFLY} {FREE}", check=False), "it extracts syndromes")
+
+
+@unsteady_issue
+def test_known_issue_a_job_that_is_stopped_early_keeps_more_than_a_short_one() -> None:
+    run("generate --out a.qasm --gates 20k --family routed")
+    run("optimize a.qasm --out short --threads 1 --time 5s")
+    line = f"5s {program()} optimize a.qasm --out stopped --threads 1 --time 50s"
+    subprocess.run(["timeout", *line.split()], check=False, capture_output=True)
+    in_time(reported("short") and reported("stopped"), "the results")
+    short, stopped = (reported(it)[0]["after"]["two_qubit"] for it in ("short", "stopped"))
+    promise(stopped <= 1.05 * short, (stopped, short))

@@ -25,7 +25,7 @@ from clusters import (
     submit,
     within,
 )
-from command_line import in_time, known_issue, promise, run, unsteady_issue, write_circuit
+from command_line import in_time, known_issue, promise, reported, run, unsteady_issue, write_circuit
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
@@ -246,3 +246,25 @@ def test_known_issue_a_node_whose_peers_are_all_dead_is_ready() -> None:
         time.sleep(8)
         stays_ready = is_ready()
     promise(not stays_ready, "/readyz answers with 200")
+
+
+@unsteady_issue
+def test_known_issue_a_short_job_on_far_machines_ends_stale() -> None:
+    run("generate --out in --circuits 10 --gates 20k")
+    with running([BOTH] * 5, namespaces=True) as cluster:
+        slow_down(cluster, 0.1)
+        in_time(ask(cluster, "status --wait 60s").code == 0, "the restart")
+        done = ask(cluster, "optimize in --out out --time 10s")
+    in_time(results := reported("out"), done.stderr)
+    stale = sum(it["stale"] for it in results)
+    promise(stale == 0, stale)
+
+
+@unsteady_issue
+def test_known_issue_a_short_job_fails_if_controls_leader_has_just_fallen_silent() -> None:
+    write_circuit("a.qasm", 2, ["cx q[0],q[1];"] * 2)
+    with running([BOTH] * 5) as cluster:
+        in_time(ask(cluster, "optimize a.qasm --out sound --time 2s").code == 0, "a sound job")
+        cluster.pause(cluster.control()["leader"])
+        done = ask(cluster, "optimize a.qasm --out out --time 2s")
+    promise(done.code == 0, done.stderr)
