@@ -1,6 +1,7 @@
 """Runs the program in the current folder, for tests of what it promises."""
 
 import json
+import os
 import random
 import subprocess
 from pathlib import Path
@@ -18,6 +19,7 @@ class BrokenPromiseError(Exception):
 known_issue = pytest.mark.xfail(strict=True, raises=BrokenPromiseError)
 unsteady_issue = pytest.mark.xfail(strict=False, raises=BrokenPromiseError)
 """For a bug that rests on a race or on load, and so does not show in every run."""
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a disk or makes a network")
 
 
 def promise(is_kept: object, seen: object) -> None:

@@ -15,6 +15,7 @@ from command_line import (
     gain,
     in_time,
     known_issue,
+    needs_root,
     promise,
     reported,
     run,
@@ -158,6 +159,7 @@ def test_known_issue_the_estimated_success_counts_one_turn_of_a_loop() -> None:
 
 
 @known_issue
+@needs_root
 def test_known_issue_results_cannot_go_to_a_subfolder_on_another_disk() -> None:
     for folder in ("in", "out"):
         Path(folder).mkdir()

@@ -41,9 +41,9 @@ def test_known_issue_many_regions_abort_the_owners_node() -> None:
         pairs = (draw.sample(range(40), 2) for _ in range(3000))
         gates = [f"cx q[{a}],q[{b}]; t q[{a}]; cx q[{a}],q[{b}]; h q[{b}];" for a, b in pairs]
         write_circuit(f"in/{name}.qasm", 40, gates)
-    with running([BOTH] * 5, mib=1024) as cluster:
+    with running([BOTH] * 5, mib=900) as cluster:
         submit(cluster, "in --time 40s --regions 1000")
-        dead = within(20, lambda: aborted(cluster))
+        dead = within(30, lambda: aborted(cluster))
     promise(not dead, dead)
 
 

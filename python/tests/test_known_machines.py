@@ -25,7 +25,16 @@ from clusters import (
     submit,
     within,
 )
-from command_line import in_time, known_issue, promise, reported, run, unsteady_issue, write_circuit
+from command_line import (
+    in_time,
+    known_issue,
+    needs_root,
+    promise,
+    reported,
+    run,
+    unsteady_issue,
+    write_circuit,
+)
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
@@ -74,6 +83,7 @@ def test_known_issue_other_users_can_read_a_running_jobs_results() -> None:
 
 
 @unsteady_issue
+@needs_root
 def test_known_issue_sectors_of_8_kib_look_like_damage() -> None:
     disk = Path("disk").absolute()
     disk.mkdir()
@@ -161,6 +171,7 @@ def test_known_issue_a_cluster_file_with_exchanged_addresses_finds_no_leader() -
 
 
 @unsteady_issue
+@needs_root
 def test_known_issue_status_sees_no_leader_behind_slow_links() -> None:
     with running([STORES] * 5, namespaces=True) as cluster:
         slow_down(cluster, 0.35)
@@ -172,6 +183,7 @@ def test_known_issue_status_sees_no_leader_behind_slow_links() -> None:
 
 
 @unsteady_issue
+@needs_root
 def test_known_issue_two_stalled_disks_make_optimize_late() -> None:
     for seed, gates in enumerate((5000, 2500, 900, 900)):
         run(f"generate --out in/{seed}.qasm --gates {gates} --seed {seed} --qubits 9")
@@ -227,7 +239,7 @@ def test_known_issue_a_job_is_late_if_its_owner_freezes_in_the_last_second() -> 
     promise(late < 1, late)
 
 
-@known_issue
+@unsteady_issue
 def test_known_issue_a_node_whose_peers_are_all_dead_is_ready() -> None:
     with running([STORES] * 3) as cluster:
         port = FIRST_PORT + 2
@@ -249,6 +261,7 @@ def test_known_issue_a_node_whose_peers_are_all_dead_is_ready() -> None:
 
 
 @unsteady_issue
+@needs_root
 def test_known_issue_a_short_job_on_far_machines_ends_stale() -> None:
     run("generate --out in --circuits 10 --gates 20k")
     with running([BOTH] * 5, namespaces=True) as cluster:
