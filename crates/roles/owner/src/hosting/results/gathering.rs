@@ -42,6 +42,10 @@ impl Work {
             groups.retain(|it| !self.following.gone.lock().contains(it));
             if !awaited.is_empty() || !self.owner.hears_majorities(&groups).await {
                 self.note_lack();
+                if !has_waited && self.lack.lock().is_some() {
+                    // A copy from during the search does not tell of that.
+                    *self.saved.lock().await = None;
+                }
                 self.offer_copy(tenure).await;
                 *self.lack.lock() = None;
                 tenure.postpone_if_due(awaited)?;
@@ -61,9 +65,10 @@ impl Work {
         }
     }
 
-    /// Has a copy say why it is worse than the reported best, if it is.
+    /// Has a copy say why it has no gain or is worse than the reported best, if so.
     fn note_lack(&self) {
-        if self.accepted().is_some_and(|it| !self.is_at_hand(&it)) {
+        let is_worse = self.accepted().is_some_and(|it| !self.is_at_hand(&it));
+        if is_worse || !self.following.has_found_gain() {
             *self.lack.lock() = Some("a part of its search is on nodes that are away".into());
         }
     }
