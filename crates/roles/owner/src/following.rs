@@ -103,6 +103,8 @@ pub struct Following {
     pub(crate) wanted: Arc<Notify>,
     /// Groups for which control need not be asked.
     known: Arc<[GroupSpec]>,
+    /// How long a replay waits for the counts of each round that it passes.
+    round_patience: Duration,
     /// The groups of all the lines that it has followed.
     way: Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>,
     /// Those of which no replica is left, nor awaited.
@@ -122,6 +124,7 @@ impl Following {
             account: Arc::default(),
             wanted: Arc::default(),
             known: Arc::default(),
+            round_patience: COUNTS_PATIENCE,
             way: Arc::default(),
             gone: Arc::default(),
             gaps: Arc::default(),
@@ -131,6 +134,14 @@ impl Following {
     /// The same, which finds the groups that are `known` without control.
     pub fn knowing(self, known: Arc<[GroupSpec]>) -> Self {
         Self { known, ..self }
+    }
+
+    /// The same, which would rather lack the counts of an earlier round than the gain of the next.
+    pub fn in_haste(self) -> Self {
+        Self {
+            round_patience: COUNTS_PATIENCE / 20,
+            ..self
+        }
     }
 
     /// The same, which tells `observer`.
@@ -470,7 +481,7 @@ impl Following {
         let roots = (roots.into_iter()).filter_map(|it| it.map_err(|it| causes.push(it)).ok());
         let (specs, roots): (Vec<_>, Vec<_>) = roots.unzip();
         gravest(causes)?;
-        self.count(old, COUNTS_PATIENCE).await;
+        self.count(old, self.round_patience).await;
         let next = || match &roots[..] {
             [only] if line.rounds == 0 && only == old[0].root.circuit() => Ok(line.uncut()),
             _ => line.next((span.clone(), picks), |_| roots, &self.checked),

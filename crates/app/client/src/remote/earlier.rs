@@ -26,6 +26,7 @@ use tokio::time::timeout;
 use super::control::{find, summaries};
 use super::fetch::best_so_far;
 use super::groups::{self, Memo};
+use super::shown::Shown;
 use super::survey::files_of;
 use crate::deadline::GRACE;
 use crate::inputs::InputFile;
@@ -223,7 +224,9 @@ impl Earlier {
         let notes = notes.circuits.entry(id.place).or_default();
         let mut asked = None;
         if circuit.owner.is_some() {
-            asked = best_so_far(&self.client, (id, &group), notes).await.ok();
+            let shown = Shown::of(Some(circuit), notes);
+            let best = best_so_far(&self.client, (id, &group), (shown, notes));
+            asked = best.await.ok();
         }
         let best = asked.or(notes.best).map(|it| it.files);
         ensure!(

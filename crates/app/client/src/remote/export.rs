@@ -34,6 +34,8 @@ pub struct Exported {
     pub reading: Reading,
     /// Its library, if it has yet to be verified against the input.
     pub unverified: Option<Arc<Library>>,
+    /// Why it may be worse than a best that was reported or fetched.
+    pub shortfall: Option<String>,
 }
 
 /// Writes into `folder`. A job's circuit is fetched, and checked against `input`. Needs a multi-threaded
@@ -61,14 +63,14 @@ pub async fn export(
         }
     };
     let mut reading = reader.read().await.0;
-    let report = fetch_one(client, (&job, place), input, folder)
-        .await?
-        .circuit;
+    let (part, shortfall) = fetch_one(client, (&job, place), input, folder).await?;
+    let report = part.circuit;
     (reading.cost, reading.is_stale) = (Some(cost_of(&report.after)), report.stale);
     Ok(Exported {
         circuit: folder.join(report.name),
         reading,
         unverified: None,
+        shortfall,
     })
 }
 
@@ -117,6 +119,7 @@ async fn export_bare(
         circuit,
         reading,
         unverified,
+        shortfall: None,
     })
 }
 

@@ -412,7 +412,9 @@ impl Upload {
         ensure!(text.bytes <= MAX_TEXT_BYTES, too_long());
         let owner_bytes = owner_bytes(text.bytes, count.lock().gates(), &self.batch.recipe);
 
-        let resumed = match input.gates > self.batch.recipe.max_whole() as u64 {
+        // A long text may have few gates.
+        let gates = input.gates.min(count.lock().gates());
+        let resumed = match gates > self.batch.recipe.max_whole() as u64 {
             true => Ok(None),
             false => self.earlier.to_resume(&input.name, &mut writer).await,
         };

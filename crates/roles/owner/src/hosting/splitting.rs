@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Context;
 use regraft_circuit::Cost;
 use regraft_control::{Brief, Command, Ending, Input};
-use regraft_job::stored::{FileGroup, ResultManifest, Segments, attachment};
+use regraft_job::stored::{FileGroup, ResultManifest, SavedResult, Segments, attachment};
 use regraft_node::plain_replica_bytes;
 use regraft_report::{Part, Sample, StopReason};
 use regraft_runtime::sync::Mutex;
@@ -346,12 +346,18 @@ impl Splitting {
             .insist(save)
             .await
             .context("its result could not be saved")?;
+        let own = SavedResult {
+            cost,
+            is_last: is_final,
+            files: stored,
+        };
+        let result = tenure.or_cheaper_copy(files, own).await?;
         let left = tenure.time_left();
         tracing::info!(name, ?staged, saved = ?began.elapsed(), ?left, "a huge circuit is saved");
         Ok(if is_final {
-            Ending::Final(cost, stored)
+            Ending::Final(result.cost, result.files)
         } else {
-            Ending::Stale(cost, stored)
+            Ending::Stale(result.cost, result.files)
         })
     }
 }

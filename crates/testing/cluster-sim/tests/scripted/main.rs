@@ -15,5 +15,6 @@ mod progress;
 mod reads;
 mod saves;
 mod script;
+mod shown;
 mod strays;
 mod workers;

@@ -294,6 +294,11 @@ impl Script {
         Self { circuit, ..self }
     }
 
+    /// Of a file on the client's disk.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.disk.join(name)
+    }
+
     /// Writes the one circuit of the job.
     fn job(&self) -> Result<(PathBuf, JobTerms)> {
         let recipe = regraft_generate::Recipe {
