@@ -1,8 +1,5 @@
 //! What a cut does to the regions that it ends.
 
-#[path = "whole_logs.rs"]
-mod whole_logs;
-
 use regraft_client::remote;
 use regraft_control::{Purpose, Stage};
 use regraft_node::{Client, replica_bytes};

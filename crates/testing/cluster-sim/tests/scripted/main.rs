@@ -17,4 +17,5 @@ mod saves;
 mod script;
 mod shown;
 mod strays;
+mod whole_logs;
 mod workers;
