@@ -17,3 +17,5 @@ kept statements and calls use. `verbatim/sure.rs` now finds those, and 2 of the 
 
 **Tests.** `test_braket_has_the_same_qubits_whichever_branches_run`, `a_wrong_result_of_0_4_0_is_refused_and_neither_kept_nor_carried`,
 and `known_issue_a_released_result_whose_qubit_is_busy_in_every_branch_is_refused`.
+
+**A second model tester** found that a gate which is only a `gphase` was not followed by branch. In a branch it now counts as a gate, so Braket's circuits, which skip it, get an `id` there. At the top, a gate in a branch no longer stands in for it. `a_gate_that_is_only_a_phase_keeps_its_qubit_busy_just_where_it_did` tests that.

@@ -12,6 +12,8 @@ So the search gets only the slack that the body which runs most often could spen
 Weighing each gate by its turns inside the search would lose less. But a tile does not know which body a new gate is in, and every stored bound would change. Not built.
 
 **Cost.** Gates outside a long loop get little slack. The search may still trade depth outside a loop for depth in it, and that result is then not written.
-A loop whose turns are not known counts once. A subroutine's calls count as following each other, and past four million steps further turns are extrapolated.
+A loop whose turns are not known counts once. Past four million steps further turns are extrapolated.
+
+**A second model tester** passed the bound with subroutines. One that is called once got no bound on its run, and calls side by side were summed, which gave the input too much slack. A call now counts as its gates, on the qubits that it names. Calls whose qubits are not known are still summed. `a_call_is_as_deep_as_its_gates_are_on_its_qubits` tests that.
 
 **Test.** `a_loop_spends_the_slack_in_depth_once_for_each_turn`.

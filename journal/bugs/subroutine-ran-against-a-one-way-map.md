@@ -14,3 +14,5 @@ Counting a subroutine's gates as gates on the called pairs would be simpler, but
 **Cost.** A file whose calls disagree gains nothing in any block. A file with a subroutine's body has its directions read once more.
 
 **Tests.** `test_no_subroutine_runs_against_a_one_way_map`, `a_swap_in_a_subroutine_follows_the_pair_that_it_is_called_on`, `a_swap_that_calls_put_on_a_one_way_pair_in_both_orders_stays_a_swap`.
+
+**A second model tester** found the same with `cz` and `rzz` as the library's gate. A new result now has those in the map's order too, which `so_does_one_that_becomes_symmetric_gates` tests. Still open: a subroutine whose own `cx` go against the map keeps them, as it may, but with no warning.

@@ -102,6 +102,14 @@ impl Directions {
         self.lacking.iter().any(|&[a, b]| self.lacks([b, a]))
     }
 
+    /// The same, but such a pair has both.
+    pub fn reopened(&self) -> Directions {
+        let lacking = self.lacking.iter().copied();
+        Directions {
+            lacking: lacking.filter(|&[a, b]| !self.lacks([b, a])).collect(),
+        }
+    }
+
     /// Those of the pairs of `map`.
     pub(crate) fn within(&self, map: &Coupling) -> Directions {
         let lacking = self.lacking.iter().copied();

@@ -1,6 +1,7 @@
 //! Everything in a file that is not a library gate.
 
 mod bodies;
+mod calls;
 mod comparison;
 mod depth;
 pub(crate) mod devices;

@@ -57,15 +57,20 @@ impl Library {
             listed.clone().and(&written.of_directed_gates())
         };
         let has_directed_results = asymmetric().any(|kind| self.header.is_declared(kind));
-        let with_subroutines = |directions: &Directions| {
+        let with_subroutines = |directions: &Directions, is_bound: bool| {
             let against = lowered.frame.called_against(directions).map(|it| it[0]);
             directions.clone().without(against.filter(|&pair| {
                 let [has_a_gate, has_a_direction] = written.gates_on(pair);
-                has_directed_results && !has_a_direction && (turns || !has_a_gate)
+                is_bound && !has_a_direction && (turns || !has_a_gate)
             }))
         };
-        let required = required.in_directions(&with_subroutines(required.directions()));
-        let kept = pairs.in_directions(&with_subroutines(&first).and(&written.of_all_gates()));
+        let required = required.in_directions(&with_subroutines(
+            required.directions(),
+            has_directed_results,
+        ));
+        // A new result also has its symmetric gates in the map's order.
+        let called = with_subroutines(&first, has_directed_results || can_turn());
+        let kept = pairs.in_directions(&called.and(&written.of_all_gates()));
         let swaps = match turns {
             true => written.of_swaps(lowered),
             false => Directions::default(),

@@ -84,6 +84,15 @@ fn a_right_result_of_0_4_0_still_verifies() {
 }
 
 #[test]
+#[should_panic(expected = "only one of the two files acts on qubit")]
+fn known_issue_a_released_result_whose_qubit_is_busy_only_by_its_conditions_is_refused() {
+    let desk = released("busy_under_opposite_conditions");
+    let verdict = desk.run("verify a.qasm out/a.qasm out/a.proof");
+    let said = String::from_utf8_lossy(&verdict.stdout);
+    assert!(verdict.status.success(), "{said}{}", stderr(&verdict));
+}
+
+#[test]
 fn a_zero_passes_a_barrier_unless_that_may_act_on_a_qubit() {
     let desk = Desk::new();
     let subroutines = "def mark(qubit a) -> int { x a; return 0; }
@@ -139,6 +148,56 @@ fn a_swap_in_a_subroutine_follows_the_pair_that_it_is_called_on() {
         result.contains("cx c,b;") && !result.contains("cx b,c;"),
         "{result}"
     );
+}
+
+#[test]
+fn so_does_one_that_becomes_symmetric_gates() {
+    for rules in ["rz-sx-x-cz", "rz-rx-rzz"] {
+        let body =
+            "def f(qubit a, qubit b) { swap a, b; t a; swap a, b; swap a, b; } f(q[1], q[0]);";
+        let result = optimized(
+            &Desk::new(),
+            body,
+            &format!("--coupling line.map --rules {rules}"),
+        );
+        assert!(
+            result.contains(" b,a;") && !result.contains(" a,b;"),
+            "{result}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "no warning")]
+fn known_issue_a_subroutine_whose_own_cx_go_against_the_map_gets_no_warning() {
+    let desk = Desk::new();
+    let body = "def f(qubit a, qubit b) { cx a, b; cx b, a; cx a, b; } f(q[0], q[1]);";
+    desk.write("a.qasm", &format!("{HEADER}{body}"));
+    desk.write("line.map", LINE);
+    let said = stderr(&desk.run("optimize a.qasm --out out --tries 1k --coupling line.map"));
+    let is_against = desk.read("out/a.qasm").contains("cx b,a;");
+    assert!(!is_against || said.contains("no directions"), "no warning");
+}
+
+#[test]
+fn a_gate_that_is_only_a_phase_keeps_its_qubit_busy_just_where_it_did() {
+    let head = "OPENQASM 3.0; input int f; qubit[4] q; gate p a { gphase(0.3); } x q[3];";
+    let pair = "cnot q[0],q[1]; cnot q[0],q[1];";
+    for (rest, qubit, is_at_the_top) in [
+        (format!("if (f == 1) {{ p q[2]; {pair} }}"), "q[2]", false),
+        (format!("p q[0]; if (f == 1) {{ {pair} }}"), "q[0]", true),
+    ] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{head} {rest}"));
+        desk.succeed("optimize a.qasm --out out --tries 1k");
+        desk.succeed("verify a.qasm out/a.qasm out/a.proof");
+        let result = desk.read("out/a.qasm");
+        let (top, branch) = result.split_once("if (").unwrap();
+        assert!(
+            top.contains(qubit) == is_at_the_top && branch.contains(qubit),
+            "{result}"
+        );
+    }
 }
 
 #[test]

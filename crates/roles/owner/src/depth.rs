@@ -61,7 +61,9 @@ impl Original {
     /// that the body which runs most often could spend, unless its job [has begun](crate::Recipe::is_of_0_4_0) with more.
     pub(crate) fn bound_depth(&mut self, max: MaxDepth, has_begun: bool) -> anyhow::Result<()> {
         self.depth = max.limit(self)?;
-        let (MaxDepth::Factor(parts), turns @ 2..) = (max, self.frame.most_turns()) else {
+        let turns = self.frame.most_turns();
+        let runs_as_written = turns == 1 && self.frame.formal_wires().is_empty();
+        let (MaxDepth::Factor(parts), false) = (max, runs_as_written) else {
             return Ok(());
         };
         let executed = self

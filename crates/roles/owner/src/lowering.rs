@@ -226,7 +226,19 @@ fn with_its_terms(
     shared: &JobLibrary,
 ) -> anyhow::Result<(Original, bool)> {
     let (library, map) = (shared.checker.library(), recipe.coupling.map());
-    let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| Arc::new(it.kept));
+    let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| {
+        Arc::new(
+            match recipe.is_of_0_4_0 && it.kept.directions().closes_a_pair() {
+                // It cannot go back to kept blocks, so only what `verify` requires binds such a pair.
+                true => {
+                    let (required, own) =
+                        (it.required.directions(), it.kept.directions().reopened());
+                    it.kept.in_directions(&required.clone().and(&own))
+                }
+                false => it.kept,
+            },
+        )
+    });
     if let Some(pairs) = pairs.as_ref().filter(|_| library.gate_set().keeps_cx()) {
         let written = WrittenDirections::read(text, library.gate_set(), program.frame.era())?;
         if let Some([a, b]) = written.first_kept_against(pairs.directions(), &program.frame) {
@@ -392,6 +404,26 @@ mod tests {
         assert!(then.circuit == *input.circuit() && input.frame.era() == Era::Fourth);
         assert!(input.check_sealed(text.as_bytes()).is_ok());
         assert!(input.check_sealed(file("").as_bytes()).is_err());
+    }
+
+    #[test]
+    fn a_job_of_0_4_0_keeps_a_body_that_is_called_both_ways_unless_the_map_forbids_it() {
+        for (last, is_closed) in [("cx q[3],q[2];", false), ("cx q[2],q[3];", true)] {
+            let text = format!(
+                "OPENQASM 3.0; include \"stdgates.inc\"; qubit[4] q;
+                def f(qubit a, qubit b) {{ swap a,b; t a; }}
+                cx q[0],q[1]; cx q[1],q[2]; {last} f(q[0], q[1]); f(q[2], q[1]);"
+            );
+            let recipe = Recipe {
+                coupling: CouplingChoice::Fixed(Coupling::parse("0 1\n1 2\n2 3").unwrap().into()),
+                is_of_0_4_0: true,
+                ..Recipe::default()
+            };
+            let lowered = lower(text.as_bytes(), &recipe, &Default::default(), read_whole);
+            let input = lowered.unwrap().input;
+            assert!(input.frame.has_bodies());
+            assert_eq!(input.directions().closes_a_pair(), is_closed);
+        }
     }
 
     #[test]

@@ -23,11 +23,19 @@ impl UsedQubits {
         let branch = self.branches.current();
         (self.with_a_gate).extend(gate.busy(wires).map(|it| (branch, it)));
         if gate.has_gphase {
-            self.with_a_phase.extend(wires);
+            self.add_phase(wires.iter().copied());
         }
         for (_, call) in &template.fences {
             let positions = call.target.busy(&call.qubits);
             (self.with_a_kept_gate).extend(positions.map(|it| (branch, wires[it as usize])));
+        }
+    }
+
+    /// Adds the `wires` of a gate with a `gphase`. In a branch, an `id` stands in for that as for any gate.
+    fn add_phase(&mut self, wires: impl Iterator<Item = u32>) {
+        match self.branches.current() {
+            TOP => self.with_a_phase.extend(wires),
+            branch => self.with_a_gate.extend(wires.map(|it| (branch, it))),
         }
     }
 
@@ -47,7 +55,7 @@ impl UsedQubits {
         ] {
             own.extend(more.into_iter().map(|it| (branch, it.1)));
         }
-        self.with_a_phase.extend(other.with_a_phase);
+        self.add_phase(other.with_a_phase.into_iter());
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,7 +66,8 @@ impl UsedQubits {
     pub fn finish(&self) -> [Vec<u32>; 2] {
         let busy = self.with_a_gate.difference(&self.with_a_kept_gate);
         let busy = Vec::from_iter(busy.filter(|it| it.0 == TOP).map(|it| it.1));
-        let used = FxHashSet::from_iter(self.with_a_gate.iter().map(|it| it.1));
+        let always = self.with_a_gate.iter().filter(|it| it.0 == TOP);
+        let used = FxHashSet::from_iter(always.map(|it| it.1));
         [busy, self.with_a_phase.difference(&used).copied().collect()].map(|mut qubits| {
             qubits.retain(|&it| it < VARIABLES);
             qubits.sort_unstable();
