@@ -102,6 +102,15 @@ async fn apply(client: &Client, command: Command) {
     (outcomes.expect("control answers").remove(0)).expect("it is applied");
 }
 
+/// Does `edit` to the file `owner` of a stopped node's `data` folder, as if the node had always had that.
+pub fn edit_owner_file(data: &std::path::Path, edit: impl FnOnce()) {
+    let edit = || {
+        edit();
+        Ok(())
+    };
+    crate::host::membership::keeping_home(data, edit).expect("the folder has that file");
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -114,13 +123,4 @@ mod tests {
         drop(std::net::TcpListener::bind(address).unwrap());
         assert!(stranger.bind(&address.into()).is_err());
     }
-}
-
-/// Does `edit` to the file `owner` of a stopped node's `data` folder, as if the node had always had that.
-pub fn edit_owner_file(data: &std::path::Path, edit: impl FnOnce()) {
-    let edit = || {
-        edit();
-        Ok(())
-    };
-    crate::host::membership::keeping_home(data, edit).expect("the folder has that file");
 }
