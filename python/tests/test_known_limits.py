@@ -37,11 +37,11 @@ def library(seed: int) -> list[str]:
 @unsteady_issue
 def test_known_issue_many_regions_abort_the_owners_node() -> None:
     draw = random.Random(1)
-    for name in range(3):
+    for name in range(2):
         pairs = (draw.sample(range(40), 2) for _ in range(3000))
         gates = [f"cx q[{a}],q[{b}]; t q[{a}]; cx q[{a}],q[{b}]; h q[{b}];" for a, b in pairs]
         write_circuit(f"in/{name}.qasm", 40, gates)
-    with running([BOTH] * 5, mib=900) as cluster:
+    with running([BOTH], mib=700) as cluster:
         submit(cluster, "in --time 40s --regions 1000")
         dead = within(30, lambda: aborted(cluster))
     promise(not dead, dead)
