@@ -213,7 +213,7 @@ fn a_swap_that_calls_put_on_a_one_way_pair_in_both_orders_stays_a_swap() {
 
 #[test]
 fn such_a_file_verifies_if_it_comes_back_unchanged() {
-    let body = "def f(qubit a, qubit b) { swap a, b; t a; }
+    let body = "def f(qubit a, qubit b) { swap a, b; t a; cz a, b; cz a, b; }
         cx q[0], q[1]; swap q[1], q[2]; h q[0]; f(q[0], q[1]); f(q[2], q[1]);";
     optimized(&Desk::new(), body, "--coupling line.map");
 }
