@@ -113,7 +113,11 @@ async fn a_closed_log_that_goes_back_is_not_resumed_but_copied_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_is_ready_only_with_the_logs_of_its_finished_and_its_hidden_jobs() {
     let mut nodes = Nodes::at_rest(3).await;
-    let remove = |nodes: &Nodes| fs::remove_dir_all(nodes.log(0).parent().unwrap()).unwrap();
+    // In one step, since a peer may have the replica opened at any time.
+    let remove = |nodes: &Nodes| {
+        let bin = tempfile::tempdir_in(nodes.dir.path()).unwrap();
+        fs::rename(nodes.log(0).parent().unwrap(), bin.path().join("group")).unwrap();
+    };
     // As rot does, and a restore that keeps times.
     let zero = |nodes: &Nodes| {
         let (log, found) = (nodes.log(0), nodes.log(0).metadata().unwrap());
