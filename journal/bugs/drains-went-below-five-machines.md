@@ -8,6 +8,8 @@
 
 **Fix.** Control refuses the drain of a running node that would leave under five storing machines (`control/src/floor.rs`). A dead node is never refused: if no machine can take its seats, it is removed and they wait for the next. The planner takes drains back while under five machines are left that are neither dead nor leaving. That mends a cluster that 0.4.0 has left draining, and a drain whose heir dies. A node names a former log that it cannot read, so `drain` ends and `status` says what to do.
 
+A second model tester found that the drain still hung once control knew the stopped replica to be behind, since a handover waits for a whole group. A leaving node now loses such a seat at once.
+
 **What lost.** A command that undoes a drain would be a feature, and would need an operator who knows of it. Taking a drain back as soon as an heir is down would end drains for every restart.
 
 **Cost.** A cluster of five or fewer can no longer shrink by deleting its jobs. Stop the node, and then remove it. A drained node that is left running may be used again. A drain whose heirs all lack the memory still waits.

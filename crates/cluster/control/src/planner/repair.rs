@@ -23,7 +23,7 @@ const BYTES_A_COPY: u64 = 2 << 20;
 /// successor that is overdue begins anew.
 const BYTES_A_PRESSING_COPY: u64 = MOST_INCOMING_BYTES.div_ceil(7);
 /// A node that answers, and has not caught up with a majority in this time, gives its seat up too. One
-/// whose disk is full or fails gets no longer than a dead one.
+/// whose disk is full or fails gets no longer than a dead one, and one that is leaving no time at all.
 const STUCK_AFTER_MS: u64 = 15 * 60_000;
 /// A searched region gets a successor once it has lacked a majority for this long. Workers find nothing
 /// that lasts meanwhile, so it does not wait for repair. Nor do the files of a running job, whose results go there.
@@ -113,13 +113,12 @@ pub(super) fn plan(
     let repair_after_ms = state.settings().repair_after_ms;
     let is_stuck = |holder: &Holder| {
         holder.behind_since_ms.is_some_and(|since_ms| {
-            let is_full = state.nodes()[&holder.node].condition == Condition::Full;
-            now_ms.saturating_sub(since_ms)
-                >= if is_full {
-                    repair_after_ms
-                } else {
-                    STUCK_AFTER_MS
-                }
+            let patience_ms = match &state.nodes()[&holder.node] {
+                node if node.is_draining => 0,
+                node if node.condition == Condition::Full => repair_after_ms,
+                _ => STUCK_AFTER_MS,
+            };
+            now_ms.saturating_sub(since_ms) >= patience_ms
         })
     };
     let mut wants = Vec::new();

@@ -71,3 +71,23 @@ fn a_dead_node_of_five_is_removed_and_its_seats_go_to_the_next_machine() {
     assert_eq!(fleet.state.health(), Health::default());
     assert!(!fleet.state.nodes().contains_key(&dead));
 }
+
+#[test]
+fn a_leaving_node_gives_up_a_seat_in_which_it_is_stuck() {
+    let mut fleet = Fleet::new(6, 0);
+    fleet.night(&[MIB]);
+    let (&group, seats) = fleet.state.groups().first_key_value().unwrap();
+    let holder = seats.seats[0];
+    fleet.stuck.insert(holder.node);
+    let report = Command::Report {
+        group,
+        seat: regraft_store::Seat(0),
+        generation: holder.generation,
+        is_caught_up: false,
+        order: (1, 1_000),
+    };
+    fleet.run(report).unwrap();
+    fleet.run(Command::Drain(holder.node, 1)).unwrap();
+    fleet.wait(10_000);
+    assert_eq!(fleet.state.seats_of(holder.node), 0);
+}

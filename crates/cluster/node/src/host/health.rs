@@ -60,7 +60,9 @@ impl Host {
                 continue;
             }
             if let Some(handle) = slot.handle() {
-                open.push((handle.clone(), is_hidden));
+                let lacks_peer = slot.whole_seats != 0
+                    && (slot.whole_seats.count_ones() as usize) < slot.tenure.spec.replicas.len();
+                open.push((handle.clone(), is_hidden, lacks_peer));
                 continue;
             }
             let stoppage = slot
@@ -84,9 +86,12 @@ impl Host {
                 (status.groups).extend(group.filter(|it| !is_hidden || !it.is_caught_up()));
             }
         }
-        for (handle, is_hidden) in open {
+        for (handle, is_hidden, lacks_peer) in open {
             let group = handle.inspect();
-            if is_hidden && group.is_caught_up() {
+            // A peer that has dropped its copy will never vouch for this one.
+            let has_all =
+                (group.stale || group.stats.awaits_peers) && handle.0.failure.get().is_none();
+            if is_hidden && (group.is_caught_up() || lacks_peer && has_all) {
                 continue;
             }
             let cause = match (&folder, &libraries) {

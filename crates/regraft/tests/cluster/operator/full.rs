@@ -161,6 +161,49 @@ fn a_deleted_job_is_purged_early_once_most_disks_run_short_and_status_says_so() 
 }
 
 #[test]
+fn disks_that_are_full_in_turn_purge_nothing() {
+    run(r#"
+        mount_small second
+        place node0 small
+        place node1 second
+        up 3
+        job=$(create in.qasm)
+        ask cluster delete "$job"
+        for pair in node0:small node1:second; do
+            ask status --wait 1m
+            crash "${pair%:*}"
+            rm "${pair#*:}/reserve"
+            fill "${pair#*:}/filler"
+            "$0" node --threads 0 --name "${pair%:*}" --data "${pair#*:}" --cluster D/cluster.toml &
+            alone="$alone $!"
+            # Its replica has stopped by then, and is tried only now and then.
+            sleep 8
+            rm "${pair#*:}/filler"
+        done
+        ask status --wait 1m
+        ask cluster undelete "$job"
+    "#);
+}
+
+#[test]
+fn nodes_that_restart_are_ready_though_a_short_disk_has_dropped_a_deleted_job() {
+    run(r#"
+        place node0 small
+        up 5
+        job=$(create in.qasm)
+        group=$(newest_group)
+        ask cluster delete "$job"
+        ask status --wait 1m
+        head -c 19M /dev/zero > small/filler
+        soon '! test -d "$group"'
+        ask status --wait 1m
+        for node in 1 2 3 4; do crash "node$node"; done
+        up 5
+        ask status --wait 1m
+    "#);
+}
+
+#[test]
 fn a_node_with_no_inode_left_stays_up_and_comes_back_when_a_job_is_deleted() {
     run(r#"
         place node0 small

@@ -28,6 +28,8 @@ struct Dealings {
     asked: BTreeMap<JobKey, Instant>,
     /// When it last did so though its disk showed room.
     met_quota: Option<Instant>,
+    /// Since when its disk has shown room at every look.
+    roomy_since: Option<Instant>,
     /// The jobs that it is copying back, each with its bytes.
     returning: BTreeMap<JobKey, u64>,
 }
@@ -62,9 +64,12 @@ impl Host {
             sleep(LOOK_GAP).await;
             let is_idle = self.0.slots.lock().hidden.is_empty();
             let Some(node) = self.reporter().filter(|_| !is_idle).map(|it| it.node()) else {
+                dealings.roomy_since = None;
                 continue;
             };
             let is_short = self.is_short_of_room(0).await?;
+            dealings.roomy_since =
+                (!is_short).then(|| dealings.roomy_since.unwrap_or_else(Instant::now));
             let command = if is_short || self.has_met_no_room(&dealings) {
                 let Some(fence) = self.next_to_give_up(&mut dealings) else {
                     continue;
@@ -104,10 +109,11 @@ impl Host {
         spawn_blocking(measure).await.ok()
     }
 
-    /// Whether a replica has stopped for lack of room since the node last asked for some.
+    /// Whether a replica has stopped for lack of room since the node last asked for some, though its disk showed room.
+    /// One that stopped on a full disk, and has yet to be tried again, says nothing of a quota.
     fn has_met_no_room(&self, dealings: &Dealings) -> bool {
         let (slots, cause) = (self.0.slots.lock(), no_room().to_string());
-        let last = dealings.asked.values().max();
+        let last = dealings.asked.values().chain(&dealings.roomy_since).max();
         let mut stoppages = slots.groups.values().filter_map(Slot::stoppage);
         stoppages.any(|it| it.cause.contains(&cause) && last.is_none_or(|&last| it.since > last))
     }
