@@ -10,6 +10,8 @@
 
 A second model tester found that the drain still hung once control knew the stopped replica to be behind, since a handover waits for a whole group. A leaving node now loses such a seat at once.
 
+A third found that a circuit waited for ever for five holders that were removed with their seats, since they no longer counted as given up. A removed holder is now never awaited.
+
 **What lost.** A command that undoes a drain would be a feature, and would need an operator who knows of it. Taking a drain back as soon as an heir is down would end drains for every restart.
 
 **Cost.** A cluster of five or fewer can no longer shrink by deleting its jobs. Stop the node, and then remove it. A drained node that is left running may be used again. A drain whose heirs all lack the memory still waits.

@@ -76,6 +76,7 @@ impl State {
             let has_forfeited = |it: &Holder| {
                 let (name, names) = (self.name_of(it.node), absences.forfeits.get(&id));
                 absences.given_up.contains(&it.node)
+                    || self.nodes()[&it.node].is_removed
                     || it.behind_since_ms.is_some() && names.is_some_and(|it| it.contains(name))
             };
             let away = || group.seats.iter().filter(|it| !self.is_serving(it));

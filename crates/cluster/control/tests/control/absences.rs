@@ -170,3 +170,19 @@ fn known_issue_a_region_is_whole_again_after_a_blackout_that_one_holder_misses()
     let may_lack = fleet.state.seating(group).unwrap().may_lack_saved;
     assert!(may_lack, "its reads are fresh");
 }
+
+#[test]
+fn five_holders_that_are_removed_with_their_seats_are_not_awaited() {
+    let (mut fleet, id, group, away) = postponed(5, None);
+    for node in away {
+        let removal = [
+            Command::GiveUp(node, 1),
+            Command::Drain(node, 1),
+            Command::Remove(node),
+        ];
+        assert!(fleet.propose(removal.into()).iter().all(Result::is_ok));
+    }
+    fleet.wait(2_000);
+    assert!(matches!(absence(&fleet, id, group), Some(Absence::Gone(_))));
+    assert!(is_owned(&fleet, id));
+}
