@@ -25,6 +25,8 @@ from command_line import (
     write_circuit,
     write_line_map,
 )
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Operator
 
 from regraft._program import program
 
@@ -212,3 +214,27 @@ def test_known_issue_a_job_that_is_stopped_early_keeps_more_than_a_short_one() -
     in_time(reported("short") and reported("stopped"), "the results")
     short, stopped = (reported(it)[0]["after"]["two_qubit"] for it in ("short", "stopped"))
     promise(stopped <= 1.05 * short, (stopped, short))
+
+
+@unsteady_issue
+def test_known_issue_a_huge_rzz_is_folded_by_a_rounded_pi() -> None:
+    gates = ["rx(0.3) q[0];", "rzz(1e17) q[0],q[1];", "rzz(0.2) q[1],q[2];", "rzz(0.3) q[1],q[2];"]
+    write_circuit("a.qasm", 3, gates)
+    run(f"optimize a.qasm {BRIEFLY}")
+    before, after = (Operator(QuantumCircuit.from_qasm_file(it)) for it in ("a.qasm", "out/a.qasm"))
+    promise(before.equiv(after), Path("out/a.qasm").read_text())
+
+
+@unsteady_issue
+def test_known_issue_a_subfolder_behind_a_closed_one_is_left_out() -> None:
+    Path("in/team/deep").mkdir(parents=True)
+    for name in ("in/a.qasm", "in/team/deep/b.qasm"):
+        write_circuit(name, 2, PAIR)
+    as_a_user = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]
+    command = [*(as_a_user if os.geteuid() == 0 else []), str(program()), "optimize", "in"]
+    Path("in/team").chmod(0o644)
+    try:
+        done = subprocess.run([*command, *BRIEFLY.split()], capture_output=True, check=False)
+    finally:
+        Path("in/team").chmod(0o755)
+    promise(done.returncode != 0, "it exits with 0, and one of two inputs has no result")
