@@ -490,8 +490,10 @@ The result was right by the specification, and its reader did not follow that.
 - [A kept Braket gate passed an integer to a copied one](float-factor-dropped.md)
 - [A huge `rzz` is folded by a rounded π](huge-rzz-is-folded-by-a-rounded-pi.md)
 - [Arguments lost their types on the way to Braket](integer-arguments.md)
+- [An inverse `u3` adds to a huge angle](inverse-u3-adds-to-a-huge-angle.md)
 - [Braket divided a kept gate's parameter as an integer](kept-gate-divided-integers.md)
 - [In a file, a large angle swallowed its neighbour](large-angle-swallowed-its-neighbour-in-a-file.md)
+- [`verify` refuses a new result with a huge `rzz`](own-result-with-a-huge-rzz-is-refused.md)
 - [A file's own `crz` got a float for an integer](own-standard-gate-got-a-float.md)
 - [Qiskit permuted the angles of a kept gate with 11 parameters](parameters-out-of-order.md)
 - [PennyLane's OpenQASM 3 reader took an input, and not its result](pennylane-cannot-read-results.md)
@@ -744,6 +746,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
+- [A postponed night ends without the gain of its `--from`](postponed-night-ends-without-its-from.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
 - [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
@@ -770,6 +773,7 @@ It had stored less, or meant something else.
 - [`fetch` returned an earlier release's job that was not equal to its input](old-job-misread.md)
 - [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
 - [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
+- [`verify` refuses a right result of 0.4.0 with a huge `u3`](old-result-with-a-huge-u3-is-refused.md)
 - [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
 - [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
 - [`verify` refused right results of earlier releases](right-old-results-refused.md)
@@ -832,6 +836,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 
 A refusal, a lack of room or a lost machine was handled as if it meant something else.
 
+- [A declined circuit waits for the largest node](declined-circuit-waits-for-the-largest-node.md)
 - [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
 - [One long line left others without an outcome](long-line-ends-save.md)
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
