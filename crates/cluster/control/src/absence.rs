@@ -35,6 +35,8 @@ pub(crate) struct Absences {
     pub forfeits: BTreeMap<GroupId, BTreeSet<String>>,
     /// The nodes that are [given up](crate::Command::GiveUp), for as long as they stay down.
     pub given_up: BTreeSet<NodeId>,
+    /// The regions that have been without a majority. Their round may have ended meanwhile, with no successor.
+    pub interrupted: BTreeSet<GroupId>,
 }
 
 impl Holder {
@@ -108,7 +110,9 @@ impl State {
             Some(Absence::Lost(names.iter().cloned().collect()))
         } else {
             let has_held_up = (absences.postponed.get(&circuit)).is_some_and(|it| it.contains(&id));
-            (has_held_up || !group.survivors.is_empty()).then_some(Absence::Over)
+            let was_interrupted =
+                group.stage == Stage::Retired && absences.interrupted.contains(&id);
+            (has_held_up || was_interrupted || !group.survivors.is_empty()).then_some(Absence::Over)
         }
     }
 

@@ -80,6 +80,19 @@ impl State {
         unheard.into_iter().try_for_each(|it| self.forfeit(id, it))
     }
 
+    /// Notes the regions that have no majority now that `node` is down.
+    pub(super) fn note_interruptions(&mut self, node: NodeId) {
+        let is_interrupted = |&id: &GroupId| {
+            let group = &self.groups()[&id];
+            matches!(group.kind, Kind::Region(_))
+                && self.is_of_running_job(id)
+                && !self.has_majority(group)
+        };
+        let groups = self.index.load(node).groups.iter().copied();
+        let groups = Vec::from_iter(groups.filter(is_interrupted));
+        self.tables.additions.absences.interrupted.extend(groups);
+    }
+
     /// Its disk may have gone back. So its word on each searched group is awaited anew.
     pub(super) fn note_restart(&mut self, node: NodeId) {
         let starts = self.nodes()[&node].starts;
@@ -109,6 +122,9 @@ impl State {
         (absences.postponed)
             .retain(|id, _| self.index.running.contains(id) || self.is_hidden(id.job));
         (absences.given_up).retain(|&it| self.node(it).is_ok_and(|it| !it.is_up()));
+        absences.interrupted.retain(|&id| {
+            self.is_of_running_job(id) || self.group(id).is_ok_and(|it| self.is_hidden(it.job))
+        });
         absences.forfeits.retain(|&id, names| {
             self.group(id).is_ok_and(|group| {
                 let has_all = |it: &Holder| self.is_serving(it) && !it.has_restarted();

@@ -19,9 +19,13 @@ impl State {
         let node = self.tables.nodes.get_mut(&id).expect("it was looked up");
         let before = node.clone();
         work(node);
+        let has_gone = before.is_up() && !node.is_up();
         if *node != before {
             self.touch(id);
             self.touch_search();
+        }
+        if has_gone && !self.follows_first_rules() {
+            self.note_interruptions(id);
         }
         Ok(())
     }

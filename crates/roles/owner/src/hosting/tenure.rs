@@ -303,8 +303,13 @@ impl Tenure {
                 .circuits
                 .remove(&circuit.place)
                 .and_then(|it| it.best);
+            // An owner that is cut off ends on its side, while a successor of it or of a group takes diffs on the other.
+            let is_rival = |it: &Note| matches!(it, Note::Owner(place, owner) if *place == circuit.place && owner.epoch != epoch);
+            let has_weighed_all =
+                brief.absences.is_empty() && notes.iter().filter(|it| is_rival(it)).count() <= 1;
             let will_do = |it: &SavedResult| {
-                it.is_last && brief.circuit.promised().is_none_or(|cost| it.cost <= cost)
+                let is_as_promised = brief.circuit.promised().is_none_or(|cost| it.cost <= cost);
+                it.is_last && has_weighed_all && is_as_promised
             };
             if let Some(saved) = inherited.filter(will_do) {
                 return Ok(Ending::Final(saved.cost, saved.files));

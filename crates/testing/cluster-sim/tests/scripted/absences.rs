@@ -10,7 +10,7 @@ use regraft_owner::Recipe;
 use regraft_report::CircuitReport;
 use regraft_simulator::{Cut, Image, World};
 use regraft_store::GroupId;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use crate::pairs::{begin, cancel, cancellation, expect_reported, in_round};
 use crate::script::{JOB, Script, run, seconds, standing};
@@ -86,7 +86,8 @@ pub async fn expect_postponed(script: &Script) -> Result<CircuitReport> {
         }
         sleep(seconds(0.5)).await;
     };
-    assert!(circuit.error.unwrap().contains("are away"));
+    let cause = circuit.error.unwrap();
+    assert!(cause.contains("are away"), "{cause}");
     let leader = format!("n{}", script.leader().await?).parse().unwrap();
     assert_eq!(script.client.status(&leader).await?.control.wanted_cores, 0);
     let result = script.fetch_now("meanwhile").await?.circuits.pop();
@@ -210,6 +211,86 @@ fn a_result_waits_for_the_absent_holders_of_an_earlier_round() {
         let second = in_round(&script, 2).await;
         cancel(&script, second[1], &[4]).await?;
         assert_eq!(expect_postponed(&script).await?.after.two_qubit, 36);
+        script.part(&[]);
+        expect_final(&script, 34).await
+    });
+}
+
+/// Does [`confirm_apart`] so late in the first round that `group` gets no successor. Returns when the search ends.
+async fn confirm_as_the_round_ends(script: &Script, group: GroupId) -> Result<u64> {
+    let terms = script.until(|_| true).await.rounds.remove(0).terms;
+    sleep_until(script.client.control().instant_of(terms.until_ms - 1_500)).await;
+    confirm_apart(script, group, 4).await?;
+    Ok(terms.end_ms)
+}
+
+#[test]
+fn a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends() {
+    for before_ms in [1_500, 700, 100] {
+        run(1, NODES, async move |script| {
+            let (script, first) = begin(script, 2, 45.0).await?;
+            let end_ms = confirm_as_the_round_ends(&script, first[0]).await?;
+            sleep_until(script.client.control().instant_of(end_ms - before_ms)).await;
+            script.part(&[]);
+            expect_final(&script, 38).await
+        });
+    }
+}
+
+#[test]
+fn a_successor_weighs_an_earlier_round_whose_holders_are_back() {
+    run(1, NODES, async |script| {
+        let (script, first) = begin(script, 2, 140.0).await?;
+        confirm_as_the_round_ends(&script, first[0]).await?;
+        in_round(&script, 3).await;
+        script.part(&[script.owner().await?]);
+        sleep(seconds(12.0)).await;
+        script.part(&[]);
+        expect_final(&script, 38).await
+    });
+}
+
+/// A minority of the voters with all that the owner needs to save a last result: most replicas of `group` and of its files.
+async fn owners_side(script: &Script, group: GroupId) -> Result<Vec<usize>> {
+    let files = script.until(|_| true).await.input.unwrap().files.group;
+    let (files, region) = (script.replicas(files).await?, script.replicas(group).await?);
+    let (owner, voters) = (
+        script.owner().await?,
+        script.client.overview().await?.voters,
+    );
+    let voters = (voters.iter()).map(|it| regraft_controller::split_contact(&it.address).0);
+    let voters = Vec::from_iter(voters.map(|it| it[1..].parse().unwrap()));
+    let fits = |side: &Vec<usize>| {
+        let among = |all: &[usize]| all.iter().filter(|it| side.contains(it)).count();
+        side.contains(&owner) && among(&region) == 3 && among(&files) == 3 && among(&voters) < 5
+    };
+    let side = |bits: u32| Vec::from_iter((0..script.nodes).filter(|it| bits >> it & 1 == 1));
+    let sides = (0..1 << script.nodes).map(side).filter(fits);
+    sides.min_by_key(Vec::len).context("no side fits")
+}
+
+#[test]
+fn the_last_result_of_an_owner_that_is_cut_off_does_not_end_its_circuit() {
+    run(1, 13, async |script| {
+        let (script, groups) = begin(script, 1, 60.0).await?;
+        let side = owners_side(&script, groups[0]).await?;
+        let rest = Vec::from_iter((0..=script.nodes).filter(|it| !side.contains(it)));
+        let spec = script.client.locate(groups[0]).await?;
+        let diffs = [
+            cancellation(&script, groups[0], 0).await?,
+            cancellation(&script, groups[0], 2).await?,
+        ];
+        sleep(SPREADING).await;
+        script.cut(&side, &rest);
+        shun(&script, &rest).await;
+        for batch in regraft_store::Batch::of_diffs(&diffs, |_| false) {
+            script.client.save(&spec, batch).await?;
+        }
+        script.part(&side);
+        sleep(seconds(35.0)).await;
+        cancel(&script, groups[0], &[10]).await?;
+        assert_eq!(expect_postponed(&script).await?.after.two_qubit, 38);
+        sleep(seconds(10.0)).await;
         script.part(&[]);
         expect_final(&script, 34).await
     });
@@ -393,12 +474,33 @@ fn a_group_that_goes_on_stale_does_not_keep_its_circuit_from_ending() {
         let (script, groups) = begin(script, 1, 30.0).await?;
         cancel(&script, groups[0], &[0]).await?;
         let end_ms = script.gained().await.rounds[0].terms.end_ms;
-        tokio::time::sleep_until(script.client.control().instant_of(end_ms - 500)).await;
+        sleep_until(script.client.control().instant_of(end_ms - 500)).await;
         script.set_paused(&[4], true);
         for node in 0..4 {
             script.order(node, |world, id| world.kill(id)).await;
         }
         assert_eq!(ending(&script).await?.after.two_qubit, 38);
+        Ok(())
+    });
+}
+
+/// The third cannot catch up from two peers, and yet control awaits nobody.
+#[test]
+#[should_panic(expected = "it has neither ended nor been postponed")]
+fn known_issue_a_restart_beside_two_dead_nodes_of_five_hangs_a_job() {
+    run(1, 5, async |script| {
+        let (script, groups) = begin(script, 1, 20.0).await?;
+        cancel(&script, groups[0], &[0]).await?;
+        sleep(seconds(2.0)).await;
+        let owner = script.owner().await?;
+        let others = Vec::from_iter((0..5).filter(|&it| it != owner));
+        others[..2].iter().for_each(|&it| script.kill(it));
+        sleep(seconds(3.0)).await;
+        script.order(others[2], |world, id| world.kill(id)).await;
+        sleep(seconds(90.0)).await;
+        let circuits = remote::job(&script.client, JOB).await?.circuits;
+        let is_over = circuits.finished + circuits.postponed > 0;
+        assert!(is_over, "it has neither ended nor been postponed");
         Ok(())
     });
 }

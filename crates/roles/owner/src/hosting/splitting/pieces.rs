@@ -16,7 +16,7 @@ use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::timetable::Timetable;
 use super::trail::Trail;
@@ -317,10 +317,17 @@ impl Pieces {
                     .get(&place)
                     .and_then(|it| it.best)
                     .filter(|it| it.is_last)
+                && !self.has_had_absences(place).await
             {
                 return Ending::Final(saved.cost, saved.files);
             }
         }
+    }
+
+    /// Whether control tells so of the piece at `place`. Its last result may then be that of an owner that was cut off.
+    async fn has_had_absences(&self, place: u32) -> bool {
+        let absences = timeout(LONGEST_POLL, self.tenure.absences_of(self.id(place))).await;
+        matches!(absences, Ok(Ok(it)) if !it.0.is_empty())
     }
 
     async fn read(&self, number: usize, files: Stored) -> anyhow::Result<Outcome> {
