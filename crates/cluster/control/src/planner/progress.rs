@@ -182,7 +182,9 @@ impl Progress {
                 && (self.held_ms(id, now_ms) >= NOTICE_MS || matches!(holdup, Holdup::TooLarge(_)))
             {
                 let place = circuit.parent.unwrap_or(id.place);
-                summary.holdups.entry(place).or_insert(holdup.clone());
+                // Its owner may have postponed it since the last plan.
+                let holdup = absence(state, id, now_ms).unwrap_or_else(|| holdup.clone());
+                summary.holdups.entry(place).or_insert(holdup);
             }
         }
         summary.is_postponed = self.postponed.contains_key(&job) && !summary.holdups.is_empty();
