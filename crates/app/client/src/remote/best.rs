@@ -30,6 +30,8 @@ use regraft_owner::weighing::weighed_best;
 use regraft_store::{Best, BlobId, GroupId, Wire, better};
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::marks::missed_mark;
+
 /// The most that a read waits for control.
 const CONTROL_PATIENCE: Duration = Duration::from_secs(3);
 /// How long an owner has to answer, before control is asked whether it has a successor.

@@ -71,7 +71,7 @@ pub(super) struct Wanted {
     pub coupling: Option<CouplingChoice>,
     /// What has been found of the pair that it is to replace.
     pub earlier: Option<Verdict>,
-    /// If it falls short of this, it replaces no cheaper pair, not even with `--force`.
+    /// If it may fall short of this, it replaces no cheaper pair, not even with `--force`.
     pub shown: Shown,
 }
 
@@ -460,7 +460,7 @@ impl Collector {
         let mut kept = None;
         if let Some((circuit, proof)) = staged {
             destination.recall(wanted.earlier.clone());
-            if !wanted.shown.is_reached_by(figures.after.cost()) {
+            if wanted.shown.may_beat(figures.after.cost()) {
                 destination.spare_cheaper();
             }
             let pair = Pair {

@@ -14,6 +14,8 @@ use regraft_report::Part;
 pub(super) struct Shown {
     reported: Option<Cost>,
     fetched: Option<Cost>,
+    /// Whether control has not told of a circuit that runs, so that less may be on record.
+    is_partial: bool,
 }
 
 impl Shown {
@@ -32,6 +34,7 @@ impl Shown {
         Self {
             reported: decided.and_then(Circuit::promised),
             fetched: notes.best.map(|it| it.cost),
+            is_partial: decided.is_none() && notes.ending.is_none(),
         }
     }
 
@@ -53,6 +56,11 @@ impl Shown {
     /// Whether a result of this `cost` is no step back.
     pub fn is_reached_by(self, cost: Cost) -> bool {
         self.least().is_none_or(|it| cost <= it)
+    }
+
+    /// Whether a result of this `cost` may be one.
+    pub fn may_beat(self, cost: Cost) -> bool {
+        self.is_partial || !self.is_reached_by(cost)
     }
 
     /// Whether a result of this `cost` must be recorded before it is shown.

@@ -4,13 +4,14 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use regraft_client::JobFiles;
 use regraft_client::remote::{self, JobTerms, Named};
-use regraft_control::Ending;
+use regraft_client::{JobFiles, Options};
+use regraft_control::{Ending, Purpose};
 use regraft_job::stored::{FileGroup, Notes, ResultManifest};
-use regraft_owner::{CouplingChoice, Recipe};
+use regraft_owner::{CouplingChoice, Limit, Recipe};
+use regraft_qasm::Frame;
 use regraft_report::Report;
-use regraft_store::GroupId;
+use regraft_store::{GroupId, Input};
 use tokio::time::sleep;
 
 use crate::pairs::{GATES, begin, cancel, circuit, end, expect_reported};
@@ -193,6 +194,116 @@ fn optimize_says_that_it_falls_short_of_the_reported_best() {
         assert!(result.stale && result.after.two_qubit > GATES as i64 - 4);
         let fault = result.fault.context("it has no fault")?;
         assert!(fault.contains("and 36 were reported"), "{fault}");
+        Ok(())
+    });
+}
+
+#[test]
+fn an_input_that_is_rewritten_after_it_was_sent_changes_no_result() {
+    run(0, 5, async |script| {
+        let script = exhaust_elsewhere(script).await?;
+        fetch(&script, OTHER, JobFiles::default(), false).await?;
+        let input = script.path("a.qasm");
+        let short = fs::read_to_string(&input)?;
+        fs::write(&input, short.clone() + "h q; t q; cx q[0],q[1];\n")?;
+        script.set_paused(&[script.nodes], true);
+        let options = Options {
+            inputs: vec![input.clone()],
+            out: script.path("next"),
+            recipe: Recipe::default(),
+            limit: Limit::Time(seconds(3.0)),
+            threads: 2,
+            from: Some(script.path("out")),
+            rewrites: None,
+            force: false,
+        };
+        let terms = JobTerms {
+            id: Some(JOB.into()),
+            ..JobTerms::default()
+        };
+        let strike = async {
+            crate::pairs::in_round(&script, 1).await;
+            fs::write(&input, &short)?;
+            script.set_paused(&[script.owner().await?], true);
+            anyhow::Ok(())
+        };
+        let optimize = remote::optimize(&script.client, (options, terms), standing());
+        let (written, ()) = tokio::try_join!(optimize, strike)?;
+        script.set_paused(&Vec::from_iter(0..=script.nodes), false);
+        let fetched = script.fetch().await?;
+        let last = fetched.circuits.first().context("it cannot be fetched")?;
+        assert_eq!((last.after.two_qubit, last.stale), (1, false));
+        let first = written.circuits.first().context("it is not written")?;
+        assert_eq!(first.before.two_qubit, GATES as i64 + 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn the_copy_of_a_deposed_owner_is_in_doubt() {
+    run(0, 5, async |script| {
+        let (script, groups) = begin(script, 1, 200.0).await?;
+        cancel(&script, groups[0], &[0]).await?;
+        expect_reported(&script, GATES as i64 - 2, PATIENCE).await;
+        script.fetch_now("first").await?;
+        let owner = script.owner().await?;
+        let mut few = vec![owner, (owner + 1) % script.nodes];
+        script.part(&few);
+        sleep(seconds(20.0)).await;
+        cancel(&script, groups[0], &[2]).await?;
+        expect_reported(&script, GATES as i64 - 4, PATIENCE).await;
+        script.fetch_now("out").await?;
+        let cheaper = fs::read(script.path("out/a.qasm"))?;
+
+        few.push(script.nodes + 1);
+        script.part(&few);
+        sleep(seconds(0.02)).await;
+        let script = script.reconnected()?;
+        let result = script.fetch_now("old").await?.circuits.remove(0);
+        assert_eq!(result.after.two_qubit, GATES as i64 - 2);
+        let fault = result.fault.context("it has no fault")?;
+        assert!(fault.contains("a better one may have been"), "{fault}");
+        fetch(&script, JOB, JobFiles::default(), true).await?;
+        assert_eq!(fs::read(script.path("out/a.qasm"))?, cheaper);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_export_of_a_bare_group_is_held_to_what_a_fresh_read_has_shown() {
+    run(0, 9, async |script| {
+        let (client, mut frame) = (&script.client, Vec::new());
+        Frame::plain(2).encode(&mut frame);
+        let input = Input {
+            library: regraft_job::builtin::checker().library(),
+            circuit: &circuit(GATES),
+            frame: &frame,
+            coupling: None,
+        };
+        let (id, batches) = input.pack([0; 16]);
+        let group = (client.found_unowned(("bare", "a"), id, Purpose::Bare, 1)).await?;
+        client.save_input(&group, batches).await?;
+        let export = async |folder| {
+            let (named, out) = (Named::Group(group.clone()), script.path(folder));
+            fs::create_dir(&out)?;
+            remote::export(client, named, &script.path("a.qasm"), &out).await
+        };
+        let (mut far, leader) = (script.replicas(id).await?, script.leader().await?);
+        far.sort_by_key(|&it| it == leader);
+        script.part(&far.split_off(3));
+        sleep(seconds(0.02)).await;
+        cancel(&script, id, &[0]).await?;
+        while (script.best(&group).await?).is_stale {
+            sleep(seconds(0.1)).await;
+        }
+        assert_eq!(export("whole").await?.shortfall, None);
+
+        script.part(&far);
+        sleep(seconds(0.02)).await;
+        let exported = export("short").await?;
+        assert_eq!(exported.reading.cost.unwrap().two_qubit, GATES as i64);
+        let shortfall = exported.shortfall.context("it passes")?;
+        assert!(shortfall.contains("38 two-qubit gates"), "{shortfall}");
         Ok(())
     });
 }

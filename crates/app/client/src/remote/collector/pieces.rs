@@ -76,7 +76,8 @@ impl Collector {
 
         part.circuit.fault = lack.map(|it| format!("a piece's best is out of reach: {it:#}"));
         part.circuit.stale = true;
-        let record = Record::new(&part, written.figures.after.cost(), attachments);
+        let cost = written.figures.after.cost();
+        let record = Record::new(input.text.hash, &part, cost, attachments);
         let files = Downloaded {
             gain: Default::default(),
             part,

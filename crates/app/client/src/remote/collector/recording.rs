@@ -2,7 +2,7 @@
 
 use std::fs::File;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_job::stored::{Attachments, CircuitNotes, FileGroup, Notes, ResultManifest};
@@ -24,7 +24,8 @@ pub(in crate::remote) struct Draft<'a> {
 pub(in crate::remote) struct Record {
     /// Its cost as written.
     pub cost: Cost,
-    has_gained: bool,
+    /// The hash of the text that it was checked against, if it has gained on that.
+    gained_on: Option<[u8; 32]>,
     report: Vec<u8>,
     attachments: Attached,
 }
@@ -36,13 +37,15 @@ pub(in crate::remote) struct Shelf<'a> {
     pub place: u32,
     /// The manifest of its input.
     pub input: BlobId,
+    /// The hash of that input's text.
+    pub text: [u8; 32],
 }
 
 impl Record {
-    pub(super) fn new(part: &Part, cost: Cost, attachments: Attached) -> Self {
+    pub(super) fn new(text: [u8; 32], part: &Part, cost: Cost, attachments: Attached) -> Self {
         Self {
             cost,
-            has_gained: part.circuit.proof.diffs > 0,
+            gained_on: (part.circuit.proof.diffs > 0).then_some(text),
             report: part.to_json(),
             attachments,
         }
@@ -52,7 +55,7 @@ impl Record {
     pub(super) fn without_gain(cost: Cost) -> Self {
         Self {
             cost,
-            has_gained: false,
+            gained_on: None,
             report: Vec::new(),
             attachments: Vec::new(),
         }
@@ -60,7 +63,7 @@ impl Record {
 
     /// Whether it has gain beyond what is `shown`.
     pub fn is_needed(&self, shown: Shown) -> bool {
-        self.has_gained && shown.is_beaten_by(self.cost)
+        self.gained_on.is_some() && shown.is_beaten_by(self.cost)
     }
 }
 
@@ -69,6 +72,11 @@ impl Draft<'_> {
     pub fn pair(&self) -> [&Staged; 2] {
         let (circuit, proof) = self.files.staged.as_ref().expect("it was made here");
         [circuit, proof]
+    }
+
+    /// The hash of the stored text of its input.
+    pub fn text(&self) -> [u8; 32] {
+        self.files.input.text.hash
     }
 
     pub fn part(&mut self) -> &mut Part {
@@ -89,10 +97,16 @@ impl Collector {
             group,
             place,
             input,
+            text,
         }: Shelf<'_>,
         [circuit, proof]: [&Staged; 2],
         record: &Record,
     ) -> anyhow::Result<CircuitNotes> {
+        // An owner may make it the final result.
+        ensure!(
+            record.gained_on == Some(text),
+            "its input has changed since it was sent"
+        );
         // The others keep what they are sent, but no confirmation is to be expected.
         let group = &match 2 * group.absent().len() >= group.spec().replicas.len() {
             true => group.with_patience(GRACE.min(self.client.patience())),

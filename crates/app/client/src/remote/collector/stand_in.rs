@@ -46,6 +46,8 @@ const WAITING_TEXT_BYTES: usize = 256 << 10;
 /// A circuit in this client's memory, with the best that it has checked.
 pub(in crate::remote) struct StandIn {
     client: Client,
+    /// The hash of the text that it has read.
+    text: [u8; 32],
     checked: Arc<CheckedCircuit>,
     following: Following,
     destination: Arc<Destination>,
@@ -236,11 +238,12 @@ impl Collector {
             };
         }
         let open = move |this: &Self| {
-            let has_layout = layout.is_some();
+            let (has_layout, hash) = (layout.is_some(), blake3::hash(&text));
             let (checked, destination) = this.read((input, text), &recipe, (library, layout))?;
             let capacity = this.resources.capacity.clone();
             Ok(StandIn {
                 client: this.client.clone(),
+                text: hash.into(),
                 can_follow: has_layout || checked.original().placement.is_none(),
                 following: Following::new(this.client.clone(), capacity, checked.clone())
                     .observed_by(this.resources.headroom.clone()),
@@ -311,7 +314,7 @@ impl Collector {
             if pair.figures.proof.diffs > 0 {
                 let attachments = attachments_of(checked.original(), &pair.figures)?;
                 let part = stand_in.part(pair.figures.clone(), None, StopReason::Fetched);
-                record = Record::new(&part, record.cost, attachments);
+                record = Record::new(stand_in.text, &part, record.cost, attachments);
             }
             Ok(Made {
                 pair,
@@ -368,7 +371,7 @@ impl Collector {
         let library = self.libraries.get(destination.original.checker.library());
         library.circuits.fetch_add(1, Relaxed);
         destination.recall(earlier);
-        if !shown.is_reached_by(own.after.cost()) {
+        if shown.may_beat(own.after.cost()) {
             destination.spare_cheaper();
         }
         let kept = self.resources.publish(destination, pair).await?;

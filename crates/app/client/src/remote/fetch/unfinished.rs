@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use regraft_control::{Circuit, CircuitId, Kind, Seating, Stored};
 use regraft_job::stored::{
     AcceptedRequest, CircuitNotes, FileGroup, Notes, ResultRequest, SavedResult,
@@ -137,6 +137,11 @@ impl Fetch<'_> {
         };
 
         let is_vouched = own.as_ref().is_ok_and(|it| it.is_vouched);
+        // Without control, only a majority of the notes can tell that nobody has taken over.
+        let mut doubt = None;
+        if decided.is_none() && !self.survey.is_over {
+            doubt = self.confirm_owner(&group, &now).await.err();
+        }
         let mut part = self.write_cheaper(entry, input, (own, copy)).await?;
         (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fetched);
         // Without control and an owner, only the regions can tell that no better best was reported.
@@ -144,11 +149,11 @@ impl Fetch<'_> {
         let is_in_doubt = decided.is_none()
             && answer.is_err()
             && (is_bare || !is_vouched && !self.survey.is_over);
-        if is_in_doubt || shown.shortfall(&part).is_some() {
-            let cause = match (self.loss(entry).await, answer) {
+        if is_in_doubt || doubt.is_some() || shown.shortfall(&part).is_some() {
+            let cause = match (self.loss(entry).await, answer.err().or(doubt)) {
                 (Some(loss), _) => loss,
-                (None, Err(cause)) => format!("{cause:#}"),
-                (None, Ok(_)) => "its new owner has yet to check the way to it".into(),
+                (None, Some(cause)) => format!("{cause:#}"),
+                (None, None) => "its new owner has yet to check the way to it".into(),
             };
             shown.judge(&mut part, || cause.clone());
             part.circuit.fault.get_or_insert_with(|| match is_bare {
@@ -159,6 +164,16 @@ impl Fetch<'_> {
             });
         }
         Ok(part)
+    }
+
+    /// Fails unless a majority of `group` knows of no later owner than the notes of `entry` do.
+    async fn confirm_owner(&self, group: &FileGroup, entry: &Entry) -> anyhow::Result<()> {
+        let notes = group.saved_notes(self.client.patience() / 3).await;
+        let notes = Notes::from_iter(notes.context("its owner may have been replaced")?);
+        let epoch = |notes: &CircuitNotes| notes.owner.as_ref().map(|it| it.epoch);
+        let latest = notes.circuits.get(&entry.place).and_then(epoch);
+        ensure!(latest <= epoch(&entry.notes), "its owner has been replaced");
+        Ok(())
     }
 
     /// How much longer owners are waited for. All circuits share that time.
@@ -202,12 +217,13 @@ impl Fetch<'_> {
             group: &self.group(input)?,
             place: entry.place,
             input: input.manifest,
+            text: own.draft.text(),
         };
         let cause = match self.collector.record(shelf, own.draft.pair(), record).await {
             Ok(notes) => {
                 entry.notes = notes;
                 let is_late = shown.closing(&entry.notes).is_some();
-                anyhow::ensure!(!is_late, "its owner has saved its last result");
+                ensure!(!is_late, "its owner has saved its last result");
                 return Ok(own);
             }
             Err(cause) => cause,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use regraft_control::Holdup;
 use regraft_job::pace::first_turns;
 use regraft_owner::pace::overhead;
@@ -176,21 +176,25 @@ impl Race<'_> {
         }
     }
 
+    /// The text that was sent, or else what the file has now.
     async fn text(&self, input: &InputFile) -> anyhow::Result<Vec<u8>> {
         let Run {
             upload, collector, ..
         } = self.run;
         let deadline = &collector.resources.deadline;
         let (saved, stopped) = (upload.saved[self.place].get(), self.run.stop_reason());
-        // The file may have gone since it was sent.
-        if !input.can_be_read_again() {
-            let (group, sent) = saved.ok_or_else(|| self.unread())?;
+        let stored = || async {
+            let (group, sent) = (upload.saved[self.place].get()).ok_or_else(|| self.unread())?;
             let text = async {
                 group
                     .read(&group.input(sent.files.manifest).await?.text)
                     .await
             };
-            return collector.patiently(text).await;
+            collector.patiently(text).await
+        };
+        // The file may have gone since it was sent.
+        if !input.can_be_read_again() {
+            return stored().await;
         }
         let is_unwanted = saved.is_none() && stopped == StopReason::Interrupted;
         ensure!(
@@ -198,7 +202,14 @@ impl Race<'_> {
             self.unread()
         );
         let file = input.clone();
-        (self.unless_stalled(async { spawn_blocking(move || file.text()).await? })).await
+        let read = move || file.text().map(|text| (blake3::hash(&text), text));
+        let (hash, text) = (self.unless_stalled(async { spawn_blocking(read).await? })).await?;
+        if (upload.texts[self.place].get()).is_none_or(|sent| hash == *sent) {
+            return Ok(text);
+        }
+        drop(text);
+        let path = input.path.display();
+        (stored().await).with_context(|| format!("{path} has changed since it was sent"))
     }
 
     async fn unless_stalled<T>(
@@ -226,14 +237,16 @@ impl Race<'_> {
     async fn record(&self, made: &Made, shown: Shown) -> anyhow::Result<()> {
         let (collector, circuit) = (self.run.collector, self.progress().circuit);
         let is_needed = circuit.ending.is_none() && made.record.is_needed(shown);
-        let saved = self.run.upload.saved[self.place].get();
-        let Some((group, input)) = saved.filter(|_| is_needed) else {
+        let Upload { saved, texts, .. } = self.run.upload;
+        let saved = saved[self.place].get().zip(texts[self.place].get());
+        let Some(((group, input), &text)) = saved.filter(|_| is_needed) else {
             return Ok(());
         };
         let shelf = Shelf {
             group,
             place: self.place as u32,
             input: input.files.manifest,
+            text,
         };
         let pair = [&made.pair.circuit, &made.pair.proof];
         let over = self.until(|it| it.urgency == Urgency::Over);
