@@ -8,6 +8,8 @@
 
 **Fix.** A resting log is ready only once this process has read all of its frames, and while its file keeps its inode, length and time. Each status looks, and any change opens the replica, which then copies from its peers. The scrub covers resting logs too. Hidden jobs follow the same rule (`node/src/host/resting.rs`).
 
+A model tester of this fix then zeroed the files of `libraries` at their length, on all five nodes between two scrubs. Every wait passed, and after a restart no diff could be read. A status looked only at those files' lengths. It now compares them with what is in memory, which reads the libraries in use from the cache: `a_status_writes_an_overwritten_library_anew`.
+
 **What lost.** A look at the length and the time alone, which is what a start did. Zeros and rot keep both. Opening every log at the start would do, but replays each, and takes the memory of all.
 
 **Cost.** After a start a node is ready only when it has read its finished logs once, at the disk's speed, with checksums and no replay. Calls are not held up by that. A status makes one `stat` for each resting log, as it did for each open one.

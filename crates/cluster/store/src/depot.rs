@@ -88,24 +88,14 @@ impl Depot {
         self.blobs.keys().copied()
     }
 
-    /// Writes again each blob in use whose file is damaged or gone.
-    pub fn scrub(&mut self) -> io::Result<()> {
+    /// Writes again each blob in use whose file is damaged or gone. `on_device` has it look past the cache too.
+    pub fn scrub(&mut self, on_device: bool) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {
             let mut file = self.file(id)?;
-            match Frame::read(&*file, &mut 0)? {
-                Some(frame) if frame.payload() == &*blob => _ = file.mend(0, frame.bytes())?,
-                _ => write(&mut *file, &blob)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Likewise for those that are gone or cut, without reading any.
-    pub fn restore(&mut self) -> io::Result<()> {
-        for (id, blob) in self.blobs.clone() {
-            let mut file = self.file(id)?;
-            if file.size() < (frame::HEADER_BYTES + blob.len()) as u64 {
-                write(&mut *file, &blob)?;
+            match Frame::read(&*file, &mut 0)?.filter(|it| it.payload() == &*blob) {
+                Some(frame) if on_device => _ = file.mend(0, frame.bytes())?,
+                Some(_) => {}
+                None => write(&mut *file, &blob)?,
             }
         }
         Ok(())

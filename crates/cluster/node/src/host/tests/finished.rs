@@ -134,8 +134,8 @@ async fn a_node_with_an_empty_disk_keeps_only_its_unfinished_circuits_awake() {
     let mut groups = finish_circuit(&hosts[0].client(), 11).await;
     groups.push(fill(&hosts[0], 0).await.id);
     until(|| {
-        let is_awake = |&id| hosts[0].group(id).is_ok_and(|it| !it.is_dormant());
-        !groups.iter().any(is_awake)
+        let is_dormant = |id| hosts[0].group(id).is_ok_and(|it| it.is_dormant());
+        (groups.iter()).all(|&id| is_dormant(id) || hosts[0].has_bookmark(id))
     })
     .await;
 
