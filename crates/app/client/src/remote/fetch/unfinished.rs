@@ -45,8 +45,12 @@ pub(in crate::remote) async fn best_so_far(
         refresh(notes, group, circuit.place).await;
     }
     match answer {
-        // More gain may be spelt in more gates.
-        Ok(now) => Ok((shown.offer(notes).filter(|it| it.cost <= now.cost)).unwrap_or(now)),
+        // More gain may be spelt in more gates. Of two copies that cost the same, the later may tell of a fault.
+        Ok(now) => {
+            let is_better =
+                |it: &SavedResult| it.cost < now.cost || it.cost == now.cost && it.is_last;
+            Ok(shown.offer(notes).filter(is_better).unwrap_or(now))
+        }
         Err(cause) => shown.closing(notes).ok_or(cause),
     }
 }
