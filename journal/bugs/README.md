@@ -793,12 +793,15 @@ It had stored less, or meant something else.
 A sum was taken at the wrong time, or a cause was guessed.
 
 - [A submitted job hid the loss of its workers](a-submitted-job-hid-its-lost-workers.md)
+- [`status` advised to start a refused node, and to delete the job that only it held](advice-on-a-refused-folder.md)
 - [A healthy job that lacked time got a `fault`](ample-time-misjudged.md)
 - [Carried gain was reported as redone](carried-gain-as-redone.md)
+- [Carried gain was reported as saved and undone](carried-gain-counted-twice.md)
 - [`compare` overlooked an input that had failed](compare-overlooked-a-failed-input.md)
 - [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
 - [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
+- [Declined pieces blame the time](declined-pieces-blame-the-time.md)
 - [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
 - [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [`fetch` blamed the owner for full disks](fetch-blamed-the-owner-for-full-disks.md)
@@ -807,6 +810,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A batch that full disks kept out of the store exited 0](full-disks-no-fault.md)
 - [The report's gain was lost or counted twice at a takeover](gain-counts-lost.md)
 - [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
+- [An older copy hid the fault that had prevented a search](late-copy-hid-a-fault.md)
 - [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
 - [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
 - [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
@@ -820,7 +824,6 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
 - [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
 - [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
-- [`status` advised to start a refused node, and to delete the job that only it held](advice-on-a-refused-folder.md)
 - [`status` compared readings of different times](status-compared-readings-of-different-times.md)
 - [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
 - [`status` reported a loss while the holders were only away](status-reported-a-false-loss.md)
@@ -829,7 +832,6 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [The count of tries stood still while workers searched](tries-stood-still.md)
 - [A subfolder that could not be listed passed](unlisted-subfolder-passed.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
-- [Carried gain was reported as saved and undone](carried-gain-counted-twice.md)
 
 ### One failure was taken for another
 

@@ -4,8 +4,12 @@
 
 **Symptom.** With the default options, `rzz(1e17)` came back as `rzz(-31830988618379068.0*3.141592653589793+100000000000000000.0)`. Qiskit evaluates that to another angle, so the result is another circuit there. An angle of 100 is right.
 
-**Cause.** The angle is brought into (0, π/2] by adding a multiple of π. That step escapes [the limit on sums](large-angle-swallowed-its-neighbour-in-a-file.md).
+**Cause.** The writer took whole turns off the angle, and the reader dropped them exactly. So [the limit on sums](large-angle-swallowed-its-neighbour-in-a-file.md) never saw the parts.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Wrong guess.** That only the fold into (0, π/2] escaped that limit.
 
-**Test.** `test_known_issue_a_huge_rzz_is_folded_by_a_rounded_pi`, which is expected to fail.
+**Fix.** An `rzz` or `rxx` above 2^24 is not folded. A call whose multiple of π and whose rest are both above 2^33 is a fence, so `verify` refuses such a result.
+
+**Cost.** Such a gate stays outside the device's range.
+
+**Test.** `test_qiskit_reads_the_result_of_a_huge_rzz_as_the_same_circuit`.

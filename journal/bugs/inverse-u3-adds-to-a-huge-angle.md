@@ -6,6 +6,8 @@
 
 **Cause.** [The rule](large-angle-swallowed-its-neighbour-in-a-file.md) that keeps such a gate as written does not hold under the modifier.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** The lowering of a modified call asks the same question, and keeps the call as written.
 
-**Test.** `test_known_issue_an_inverse_u3_adds_to_a_huge_angle`, which is expected to fail.
+**Cost.** An earlier proof that opened such a call is refused.
+
+**Test.** `test_qiskit_reads_the_result_of_an_inverse_with_a_huge_angle_as_the_same_circuit`.

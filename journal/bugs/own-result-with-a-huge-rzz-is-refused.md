@@ -4,8 +4,8 @@
 
 **Symptom.** `optimize --rules rz-rx-rzz` exited with 0 on an `rzz` of 2^54. `verify` said that the result adds to an angle so large that its readers round the sum.
 
-**Cause.** It seems to be the same step as in [the folding of a huge `rzz`](huge-rzz-is-folded-by-a-rounded-pi.md). `optimize` does not hold its result to that check.
+**Cause.** [The folding of a huge `rzz`](huge-rzz-is-folded-by-a-rounded-pi.md) made the sum.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** That of the folding.
 
-**Test.** `test_known_issue_verify_refuses_a_new_result_with_a_huge_rzz`, which is expected to fail.
+**Test.** `test_the_result_of_a_huge_rzz_verifies_in_a_library_with_a_range`.

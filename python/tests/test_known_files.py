@@ -25,8 +25,6 @@ from command_line import (
     write_circuit,
     write_line_map,
 )
-from qiskit import QuantumCircuit
-from qiskit.quantum_info import Operator
 
 from regraft._program import program
 
@@ -217,15 +215,6 @@ def test_known_issue_a_job_that_is_stopped_early_keeps_more_than_a_short_one() -
 
 
 @unsteady_issue
-def test_known_issue_a_huge_rzz_is_folded_by_a_rounded_pi() -> None:
-    gates = ["rx(0.3) q[0];", "rzz(1e17) q[0],q[1];", "rzz(0.2) q[1],q[2];", "rzz(0.3) q[1],q[2];"]
-    write_circuit("a.qasm", 3, gates)
-    run(f"optimize a.qasm {BRIEFLY}")
-    before, after = (Operator(QuantumCircuit.from_qasm_file(it)) for it in ("a.qasm", "out/a.qasm"))
-    promise(before.equiv(after), Path("out/a.qasm").read_text())
-
-
-@unsteady_issue
 def test_known_issue_a_subfolder_behind_a_closed_one_is_left_out() -> None:
     Path("in/team/deep").mkdir(parents=True)
     for name in ("in/a.qasm", "in/team/deep/b.qasm"):
@@ -238,20 +227,3 @@ def test_known_issue_a_subfolder_behind_a_closed_one_is_left_out() -> None:
     finally:
         Path("in/team").chmod(0o755)
     promise(done.returncode != 0, "it exits with 0, and one of two inputs has no result")
-
-
-@unsteady_issue
-def test_known_issue_an_inverse_u3_adds_to_a_huge_angle() -> None:
-    gates = ["qubit[3] q;", "inv @ u3(0.5,1e17,0) q[0];", *["cx q[1],q[2];"] * 2]
-    Path("a.qasm").write_text("\n".join([*STANDARD, *gates]))
-    run(f"optimize a.qasm {BRIEFLY}")
-    result = Path("out/a.qasm").read_text()
-    promise("/2-100000000000000000" not in result, result)
-
-
-@unsteady_issue
-def test_known_issue_verify_refuses_a_new_result_with_a_huge_rzz() -> None:
-    write_circuit("a.qasm", 3, ["h q[1];", f"rzz({1 << 54}) q[2],q[1];", *PAIR])
-    run(f"optimize a.qasm {BRIEFLY} --rules rz-rx-rzz")
-    done = run("verify a.qasm out/a.qasm out/a.proof --rules rz-rx-rzz", check=False)
-    promise(done.returncode == 0, done.stdout + done.stderr)
