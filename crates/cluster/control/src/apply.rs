@@ -9,6 +9,7 @@ mod circuits;
 mod deletions;
 mod groups;
 mod jobs;
+mod legacies;
 mod nodes;
 mod pieces;
 mod recovery;
@@ -64,6 +65,7 @@ impl State {
         tables.version.proposals = tables.version.proposals.saturating_add(1);
         let outcomes = commands.into_iter().map(|it| self.execute(it)).collect();
         self.tidy_absences();
+        self.tidy_legacies();
         self.is_replaying_v1 = false;
         outcomes
     }
@@ -153,6 +155,8 @@ impl State {
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
             Command::Postpone(fence, groups) => self.postpone(fence, groups),
             Command::Resign(fence) => self.resign(fence),
+            Command::Decline(fence, cause) => self.decline(fence, cause),
+            Command::EndSearch(fence, end) => self.end_search(fence, end),
             Command::Improve(fence, best) => self.improve(fence, best),
             Command::Retract(fence, best) => self.retract(fence, &best),
             Command::Finish(fence, ending) => self.finish(fence, ending),

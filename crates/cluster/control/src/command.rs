@@ -223,6 +223,11 @@ pub enum Command {
 
     /// Takes back the [drain](Command::Drain) of a node that the cluster cannot do without, if it still has this count of starts.
     Stay(NodeId, u64),
+
+    /// Gives a circuit up for this cause, which lies in the owner's node or in the cluster. Others try it first.
+    Decline(Fence, String),
+    /// Says that the search of a circuit's last round is over before its time, so that no successor waits for it.
+    EndSearch(Fence, crate::EarlyEnd),
 }
 
 /// What a command that is accepted returns.

@@ -28,6 +28,7 @@ mod ids;
 mod import;
 mod index;
 mod job;
+mod legacy;
 mod node;
 mod placement;
 mod planner;
@@ -52,6 +53,7 @@ pub use job::{
     Best, Circuit, Ending, Input, Job, NewPiece, Pick, Region, Round, Split, Stored, Submission,
     Terms, Timing,
 };
+pub use legacy::EarlyEnd;
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;
 pub use planner::{

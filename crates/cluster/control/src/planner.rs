@@ -3,6 +3,7 @@
 mod owners;
 mod progress;
 mod repair;
+mod retries;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};

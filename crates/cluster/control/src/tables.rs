@@ -65,6 +65,7 @@ pub(crate) struct Additions {
     /// For each hidden job, its holders that lack the room for it.
     pub shortages: BTreeMap<JobKey, BTreeMap<NodeId, crate::shortage::Shortage>>,
     pub absences: crate::absence::Absences,
+    pub legacies: crate::legacy::Legacies,
 }
 
 impl Tables {

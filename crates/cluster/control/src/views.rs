@@ -64,6 +64,8 @@ pub struct Brief {
     pub circuit: Circuit,
     /// Those of its groups that have had absent holders.
     pub absences: BTreeMap<GroupId, Absence>,
+    /// Why its search is over, if an owner has ended that before its time.
+    pub early_end: Option<crate::EarlyEnd>,
     /// How many nodes are up.
     pub nodes: u32,
     /// Their search threads.
@@ -180,6 +182,7 @@ impl State {
             deadline_ms: job.deadline_of(&circuit),
             circuit,
             absences: self.absences(id),
+            early_end: self.early_end(id),
             nodes: self.nodes().values().filter(|it| it.is_up()).count() as u32,
             threads: self.threads(),
         })

@@ -11,6 +11,7 @@ mod schedule;
 mod splitting;
 mod tenure;
 mod trials;
+mod troubles;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use regraft_carry::Carried;
-use regraft_control::{Command, Fence, Refusal, Terms, Timing};
+use regraft_control::{Command, EarlyEnd, Fence, Refusal, Terms, Timing};
 use regraft_controller::Error as ControlError;
 use regraft_diff::Rewrite;
 use regraft_job::pace::first_turns;
@@ -113,6 +113,8 @@ pub enum Start {
         terms: Terms,
         /// The ended lines that may have late gain, each with what was picked of its regions.
         ended: Vec<(Arc<Line>, Vec<PickedDiffs>)>,
+        /// Why the search of the last is over already, if it is.
+        early_end: Option<EarlyEnd>,
     },
 }
 
@@ -345,14 +347,21 @@ impl Owner {
             began_ms,
             self.job_ms(self.search_end()),
         );
+        let mut early_end = None;
         let terms = match start {
             Start::New {
                 carried,
                 rewrites,
                 note,
             } => Box::pin(self.begin(plan.as_ref(), carried, &rewrites, note)).await?,
-            Start::Resumed { rounds, terms, .. } => {
+            Start::Resumed {
+                rounds,
+                terms,
+                early_end: end,
+                ..
+            } => {
                 self.rounds.store(rounds, Relaxed);
+                early_end = end.filter(|_| self.following.checked.line().rounds == rounds);
                 match Box::pin(self.leave_lost_rounds(plan.as_ref(), terms, late)).await? {
                     Some(terms) => terms,
                     None => return Ok(()),
@@ -365,12 +374,37 @@ impl Owner {
         };
         let checked = self.following.checked.clone();
         in_background(checked.size(), move || checked.prepare());
-        self.follow(plan.as_ref(), terms, tracks, late).await?;
+        let early_end = match early_end {
+            None => self.follow(plan.as_ref(), terms, tracks, late).await?,
+            recorded => recorded,
+        };
+        if let Some(end) = early_end {
+            self.end_early(end).await;
+        }
         late.settle().await;
         if self.following.client.has_cluster() && !self.may_get_late_gain().await {
             Box::pin(self.conclude(tracks)).await;
         }
         Ok(())
+    }
+
+    /// Records that the search is over. That comes before any region is halted, since a successor would wait in vain
+    /// for a halted one to gain or to be exhausted. Once the search's time is over too, none waits.
+    async fn end_early(&self, end: EarlyEnd) {
+        self.searched.lock().early_end = Some(match end {
+            EarlyEnd::Exhausted => StopReason::Exhausted,
+            EarlyEnd::MinGain => StopReason::MinGain,
+        });
+        let client = &self.following.client;
+        if !client.has_cluster() {
+            return;
+        }
+        tokio::select! {
+            biased;
+            () = wait_for(self.mandate.moments.clone(), |it| it.search_end) => {}
+            // One that is refused waits to be deposed.
+            Ok(()) = commit(client, Command::EndSearch(self.mandate.fence, end)) => {}
+        }
     }
 
     fn has_time_for_a_round(&self, plan: &Plan) -> bool {
@@ -434,14 +468,15 @@ impl Owner {
     }
 
     /// Follows round after round from one with these `terms`, until the last has settled. A round ends early if it
-    /// stays dearer than an ended one, or loses a whole group, even that of a circuit which is not cut.
+    /// stays dearer than an ended one, or loses a whole group, even that of a circuit which is not cut. Tells why the
+    /// search has ended, if of itself.
     async fn follow(
         &self,
         plan: Option<&Plan>,
         mut terms: Terms,
         tracks: &mut Option<Tracks>,
         late: &mut LateGain,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<EarlyEnd>> {
         let (checked, control) = (&self.following.checked, self.following.client.control());
         let has_time = |plan: &&Plan| self.has_time_for_a_round(plan);
         let (mut told, mut retry, uncut) = (None, None, Plan::uncut(self.mandate.demand));
@@ -472,8 +507,7 @@ impl Owner {
                 settled = self.await_settling(&line, running, pause, told_now) => settled,
                 () = self.await_low_gain(&mut returns) => {
                     self.retime(line.rounds, [Instant::now(); 2]);
-                    self.searched.lock().early_end = Some(StopReason::MinGain);
-                    return Ok(());
+                    return Ok(Some(EarlyEnd::MinGain));
                 }
                 true = is_cut_short => {
                     if let Some(next) = self.try_to_replace(any_plan, &terms, late).await? {
@@ -490,8 +524,7 @@ impl Owner {
                 .filter(has_time)
                 .filter(|_| may_gain && !period.is_last)
             else {
-                self.searched.lock().early_end = is_exhausted.then_some(StopReason::Exhausted);
-                return Ok(());
+                return Ok(is_exhausted.then_some(EarlyEnd::Exhausted));
             };
             match self.try_to_replace(plan, &terms, late).await? {
                 Some(next) => (terms, told, retry) = (next, None, None),

@@ -53,6 +53,8 @@ pub(super) struct Progress {
     pub holdup: Option<Holdup>,
     /// Whether it has ever said that no node has room for its owner.
     pub has_lacked_room: bool,
+    /// Whether the user has been told that no node can see it through.
+    has_warned: bool,
     pub urgency: Urgency,
     /// When control first told of its input.
     pub uploaded_at: Option<Instant>,
@@ -294,7 +296,13 @@ impl<'a> Following<'a> {
         for (place, progress) in (0..).zip(&self.circuits) {
             progress.send_if_modified(|it| {
                 it.holdup = news.summary.holdups.get(&place).cloned();
-                it.has_lacked_room |= matches!(it.holdup, Some(Holdup::NoRoom(_)));
+                if let Some(holdup @ (Holdup::TooLarge(_) | Holdup::Declined(..))) = &it.holdup
+                    && !std::mem::replace(&mut it.has_warned, true)
+                {
+                    tracing::warn!("{}: {holdup}", self.upload.inputs[place as usize].name);
+                }
+                it.has_lacked_room |=
+                    matches!(it.holdup, Some(Holdup::NoRoom(_) | Holdup::TooLarge(_)));
                 false
             });
         }

@@ -158,12 +158,14 @@ impl Progress {
         let is_running = |&place: &u32| job.circuits[place as usize].ending.is_none();
         let cannot_finish = |(place, circuit): (u32, &Circuit)| {
             let since_ms = match self.holdups.get(&CircuitId { job: key, place }) {
-                Some((since_ms, Holdup::NoRoom(_) | Holdup::NoNode | Holdup::Absent(_))) => {
-                    *since_ms
+                None | Some((_, Holdup::Stalled(..) | Holdup::CutOff(..))) => {
+                    return !is_running(&place) || circuit.pieces().iter().any(is_running);
                 }
-                // Its owner may have all that it needs.
-                Some((since_ms, Holdup::NoReplicas(_))) => job.deadline_ms().max(*since_ms),
-                _ => return !is_running(&place) || circuit.pieces().iter().any(is_running),
+                // Its owner may have all that it needs, or may cope this time.
+                Some((since_ms, Holdup::NoReplicas(_) | Holdup::Declined(..))) => {
+                    job.deadline_ms().max(*since_ms)
+                }
+                Some((since_ms, _)) => *since_ms,
             };
             now_ms >= since_ms.saturating_add(PATIENCE_MS)
         };
@@ -177,7 +179,7 @@ impl Progress {
         for (&id, (_, holdup)) in (self.holdups.range(places)).take_while(|it| it.0.job == job) {
             if let Ok(circuit) = state.circuit(id)
                 && circuit.ending.is_none()
-                && self.held_ms(id, now_ms) >= NOTICE_MS
+                && (self.held_ms(id, now_ms) >= NOTICE_MS || matches!(holdup, Holdup::TooLarge(_)))
             {
                 let place = circuit.parent.unwrap_or(id.place);
                 summary.holdups.entry(place).or_insert(holdup.clone());

@@ -16,6 +16,7 @@ mod placement;
 mod progress;
 mod properties;
 mod repair;
+mod troubles;
 mod whole_logs;
 mod workers;
 mod zones;

@@ -92,7 +92,10 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
                 end_ms: rng.u64(..),
             },
         ),
-        34 => Command::Resign(fence),
+        34 => match fence.epoch % 3 {
+            0 => Command::Decline(fence, "no room".into()),
+            _ => Command::Resign(fence),
+        },
         35 => Command::Abandon(fence, *one_of(rng, groups(Kind::Region(place)))?.0),
         _ => {
             let group = fleet.new_group(job, rng.bool().then_some(place), rng.u64(1..900) * MIB);
@@ -244,7 +247,7 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
         }
         assert_eq!(replayed, fleet.state, "seed {seed}");
     }
-    assert_eq!(accepted.len(), 24, "the seeds must try every command");
+    assert_eq!(accepted.len(), 25, "the seeds must try every command");
 }
 
 /// The commands that were sent before come again, in any order, while jobs are deleted and had back.

@@ -35,6 +35,8 @@ fn on_job(survey: &Survey, job: &JobSummary) -> Vec<Advice> {
         };
         let remedy = match holdup {
             Holdup::NoRoom(_) => "add a node that has, or stop another job",
+            Holdup::TooLarge(_) => "add a node that has",
+            Holdup::Declined(..) => "mend that, or add a node that has the room",
             Holdup::NoNode => "start or add a node, or make room",
             Holdup::Stalled(..) => "mend it, or add a node",
             Holdup::CutOff(..) => "mend those links, or add a node",

@@ -13,7 +13,6 @@ use regraft_control::{Brief, Round};
 use regraft_diff::Rewrite;
 use regraft_job::learned;
 use regraft_job::stored::{File, FileGroup, InputManifest, SavedResult, attachment};
-use regraft_layout::Overgrown;
 use regraft_qasm::{Basis, read_input_within};
 use regraft_rules::{Library, LibraryId};
 use regraft_runtime::memory::resident_bytes;
@@ -26,8 +25,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::crashes::Marks;
-use super::results::blame_disk;
-use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
+use super::tenure::{NodeFault, Tenure};
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
     ChosenLayout, Following, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe,
@@ -36,8 +34,6 @@ use crate::{
 
 /// The least that an owner takes for each gate, by the time that it writes.
 const BYTES_PER_GATE: u64 = 180;
-/// So many others are tried for a circuit that does not fit on a crowded node.
-const OTHER_NODES: u32 = 3;
 /// So many circuits of a job hold a copy of its rewrites. Under `auto` those may all have one library, so
 /// each node adds one for each other.
 const REWRITE_HOLDERS: u32 = 8;
@@ -190,8 +186,7 @@ impl Tenure {
                     .files
                     .spool(&dossier.manifest.text, &self.node.folder)
             })
-            .await
-            .map_err(blame_disk)?;
+            .await?;
         let precedent = self.precedent(dossier).await;
         let core = Mutex::new(Some(self.node.capacity.core().await));
         let spare_bytes = self.spare_bytes();
@@ -206,7 +201,7 @@ impl Tenure {
             }
             whole.map(|(it, gates)| (it.into_sliced(), gates)).ok_or_else(|| {
                 let node = &self.node.profile.name;
-                self.blame_crowding(dossier, anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for"))
+                anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for").context(NodeFault::Memory)
             })
         };
         let lower = || {
@@ -224,17 +219,6 @@ impl Tenure {
 
     fn spare_bytes(&self) -> u64 {
         (self.node.ceiling_bytes).saturating_sub(resident_bytes().unwrap_or(0))
-    }
-
-    /// Adds [`NodeFault::Memory`] to the `cause` that a circuit does not fit, if another node may have the room.
-    fn blame_crowding(&self, dossier: &Dossier, cause: anyhow::Error) -> anyhow::Error {
-        let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
-        let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
-        let has_fitted = dossier.brief.circuit.first_cost().is_some();
-        match has_fitted || is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
-            true => cause.context(NodeFault::Memory),
-            false => cause,
-        }
     }
 
     /// Gives the circuit the layout that its first round has, or else finds one.
@@ -292,11 +276,7 @@ impl Tenure {
                         },
                     )
                 };
-                let placed = marks.around(|| block_in_place(place)).await;
-                placed.map_err(|cause| match cause.is::<Overgrown>() {
-                    true => self.blame_crowding(dossier, cause),
-                    false => cause,
-                })
+                marks.around(|| block_in_place(place)).await
             }
             _ => block_in_place(|| lowered.place_as(recipe, None)),
         }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
+use anyhow::bail;
 use regraft_control::{Absence, CircuitId, Refusal};
 use regraft_controller::Error;
 use regraft_store::GroupId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::tenure::Tenure;
+use super::tenure::{NodeFault, Tenure};
 use crate::owner::RETRY;
 
 /// Ends a tenure. The circuit gets its next owner once these groups are awaited no longer.
@@ -74,7 +75,20 @@ impl Tenure {
         }
     }
 
-    /// Does `work`, unless that still waits for the store after the deadline, while holders of `files` are away.
+    /// Fails after the deadline if the group of its input and its result has no replica left.
+    pub async fn require_files(&self) -> anyhow::Result<()> {
+        if let Some(files) = self.files().filter(|_| self.time_left().is_zero())
+            && let Ok(Ok(absences)) = timeout(4 * RETRY, self.absences()).await
+            && absences.gone().any(|it| it == files.id())
+            && let Some(loss) = absences.loss([files.id()])
+        {
+            bail!("its input is gone: {loss}");
+        }
+        Ok(())
+    }
+
+    /// Does `work`, which reads `files`, unless that still waits for the store after the deadline. Only their loss
+    /// fails the circuit.
     pub async fn unless_postponed<T>(
         &self,
         files: GroupId,
@@ -84,7 +98,12 @@ impl Tenure {
             loop {
                 sleep(2 * RETRY).await;
                 if self.time_left().is_zero() && self.waits_for_store.load(Relaxed) {
-                    self.postpone_if_due(self.absences().await?.awaited([files]))?;
+                    let absences = self.absences().await?;
+                    self.postpone_if_due(absences.awaited([files]))?;
+                    match absences.loss([files]) {
+                        Some(loss) => bail!("its stored files cannot be read: {loss}"),
+                        None => bail!(NodeFault::Store),
+                    }
                 }
             }
         };

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use futures_util::FutureExt;
 use regraft_circuit::Cost;
 use regraft_control::{Best, Ending, Fence};
 use regraft_job::Demand;
@@ -192,9 +193,23 @@ impl Work {
 
     /// Has the circuit searched, and saves its last result.
     pub async fn see_through(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<Ending> {
+        let outcome = self.search_and_save(tenure).await;
+        // A spoilt proof keeps only the words of its error.
+        outcome.map_err(
+            |cause| match self.staging.spoilt.notified().now_or_never() {
+                Some(()) => cause.context(NodeFault::Disk),
+                None => cause,
+            },
+        )
+    }
+
+    async fn search_and_save(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<Ending> {
         tokio::select! {
             biased;
-            () = self.staging.spoilt.notified() => return Err(anyhow!(NodeFault::Disk)),
+            () = self.staging.spoilt.notified() => {
+                let cause = self.following.checked.proof_writer.take().err();
+                return Err(cause.unwrap_or_else(|| anyhow!("its proof is spoilt")).context(NodeFault::Disk));
+            }
             searched = self.search(tenure) => searched?,
         }
         let (
@@ -217,7 +232,7 @@ impl Work {
         let patience = (tenure.time_left() / 3).clamp(RETRY, COUNTS_PATIENCE);
         let ((), staged) = tokio::join!(biased; self.owner.count(patience), stage);
         let (mut saved, pair) = staged?;
-        let pair = pair.map_err(blame_disk)?;
+        let pair = pair?;
         let stopped = match self.owner.searched().early_end {
             Some(reason) => reason,
             None if tenure.is_interrupted.load(Relaxed) => StopReason::Interrupted,
@@ -277,16 +292,5 @@ impl Work {
             self.owner.doubt();
         }
         Ok(self.note_losses(tenure).await?)
-    }
-}
-
-/// Adds [`NodeFault::Disk`] to a `cause` that comes from the system.
-pub(super) fn blame_disk(cause: anyhow::Error) -> anyhow::Error {
-    let errors = cause
-        .chain()
-        .filter_map(|it| it.downcast_ref::<std::io::Error>());
-    match errors.filter_map(std::io::Error::raw_os_error).count() {
-        0 => cause,
-        _ => cause.context(NodeFault::Disk),
     }
 }

@@ -29,7 +29,6 @@ use self::pieces::{End, Pieces, SAVES_AHEAD, UnderWay};
 use self::timetable::{Needs, Timetable};
 use self::trail::Trail;
 use super::intake::Dossier;
-use super::results::blame_disk;
 use super::tenure::{NodeFault, Tenure};
 use crate::earlier::Fingerprint;
 use crate::huge::{Outcome, Piece, Row, Written, lacks, owner_bytes};
@@ -288,8 +287,7 @@ impl Splitting {
         let (path, began) = (tenure.node.folder.join("huge.qasm"), Instant::now());
         std::fs::create_dir_all(&tenure.node.folder).context(NodeFault::Disk)?;
         let write = || block_in_place(|| row.write(name, &path));
-        let (written, mut part): (Written, Part) =
-            dossier.marks.around(write).await.map_err(blame_disk)?;
+        let (written, mut part): (Written, Part) = dossier.marks.around(write).await?;
         let staged = began.elapsed();
         if written.is_whole_proof {
             proof = ProofSaver::new(tenure.clone(), files.clone());
@@ -371,8 +369,11 @@ fn fitting(tenure: &Tenure, brief: &Brief, gates: u64) -> anyhow::Result<u64> {
     let fitting = (nodes * node_bytes).saturating_sub(replicas * own_bytes) / piece_bytes;
     anyhow::ensure!(
         fitting > 0 || brief.circuit.split.is_some(),
-        "it would not fit in memory: beside its owner, a piece of it needs {} MiB",
-        piece_bytes >> 20
+        anyhow::anyhow!(
+            "it would not fit in memory: beside its owner, a piece of it needs {} MiB",
+            piece_bytes >> 20
+        )
+        .context(NodeFault::Memory)
     );
     Ok(fitting)
 }

@@ -10,11 +10,12 @@ use regraft_runtime::time::Instant;
 use regraft_store::planted::Bug;
 use tokio::time::{sleep, timeout};
 
-use super::{Work, blame_disk};
+use super::Work;
 use crate::following::{COUNTS_PATIENCE, Lack};
 use crate::hosting::intake::Handover;
 use crate::hosting::postponing::Absences;
 use crate::hosting::tenure::{NodeFault, Tenure};
+use crate::hosting::troubles::is_trouble;
 use crate::line::{Line, PickedDiffs};
 use crate::owner::{RETRY, commit_all, wait_for};
 use crate::{Following, Start};
@@ -55,10 +56,14 @@ impl Work {
                     circuit.rounds.len() as u32,
                     std::mem::take(&mut *ended.lock()),
                 );
+                // A region that is lost is searched again.
+                let is_gone = |it| self.following.gone.lock().contains(it);
+                let early_end = self.dossier.brief.early_end;
                 Start::Resumed {
                     rounds,
                     terms,
                     ended,
+                    early_end: early_end.filter(|_| !circuit.regions.iter().any(is_gone)),
                 }
             }
         };
@@ -157,7 +162,7 @@ impl Work {
         let replay = async {
             let mut short_since = None;
             loop {
-                let Err(mut cause) = tenure.insist(attempt).await else {
+                let Err(cause) = tenure.insist(attempt).await else {
                     return Ok(true);
                 };
                 if let Some(Lack::Absent(_)) = cause.downcast_ref() {
@@ -181,14 +186,10 @@ impl Work {
                     sleep(RETRY).await;
                     continue;
                 }
-                cause = blame_disk(cause);
-                if !cause.is::<NodeFault>() && !tenure.time_left().is_zero() {
-                    cause = cause.context(NodeFault::Check);
-                }
-                return if tenure.may_another_succeed(&cause) {
-                    Err(cause)
-                } else {
-                    Ok(false)
+                return match (is_trouble(&cause), tenure.time_left().is_zero()) {
+                    (true, _) => Err(cause),
+                    (false, false) => Err(cause.context(NodeFault::Check)),
+                    (false, true) => Ok(false),
                 };
             }
         };
