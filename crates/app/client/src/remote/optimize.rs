@@ -121,6 +121,13 @@ pub async fn optimize(
     let mut upload = deadline
         .within(Task::SmallWait, "the job began", begin)
         .await
+        .map_err(|it| match deadline.cause(Task::SmallWait) {
+            Some(_) if !standing.interrupted.load(Relaxed) => {
+                super::control::explained(Error::NoLeader, "")
+                    .context("the cluster has failed as the job began")
+            }
+            _ => it,
+        })
         .map_err(|it| blame::for_greeting(client, it, (left, time)))?;
     standing.expect(upload.inputs.len());
     let submitted_s = standing.elapsed().as_secs_f64();

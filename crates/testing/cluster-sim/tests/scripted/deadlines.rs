@@ -286,3 +286,38 @@ fn a_cut_circuit_has_its_gain_though_most_nodes_fall_silent_in_the_last_seconds(
         lose_most_nodes(at_s, false);
     }
 }
+
+#[test]
+fn a_cluster_that_fails_twice_as_a_job_begins_is_blamed_and_not_the_time() {
+    use std::cell::Cell;
+
+    use tokio::time::sleep;
+
+    thread_local!(static WAS_CUT_OFF: Cell<bool> = const { Cell::new(false) });
+    // One of these moments lies between the two requests with which a job begins.
+    let is_cut_off = |delay_ms: u32| {
+        run(1, 5, async move |script| {
+            let (witness, client) = (script.nodes_client(), [script.nodes + 1]);
+            let strike = async {
+                script.part(&client);
+                sleep(seconds(9.0)).await;
+                script.part(&[]);
+                while witness.control().job(JOB).await.is_err() {}
+                sleep(seconds(f64::from(delay_ms) / 1e3)).await;
+                script.part(&client);
+            };
+            let optimize = async {
+                sleep(seconds(0.1)).await;
+                script.optimize(17.0, 1).await
+            };
+            if let (Err(error), ()) = tokio::join!(optimize, strike) {
+                let said = format!("{error:#}");
+                assert!(!said.contains("--time"), "{said}");
+                WAS_CUT_OFF.set(said.starts_with("the cluster has failed as the job began"));
+            }
+            Ok(())
+        });
+        WAS_CUT_OFF.take()
+    };
+    assert!((1..30).any(is_cut_off));
+}
