@@ -47,9 +47,11 @@ fn on_job(survey: &Survey, job: &JobSummary) -> Vec<Advice> {
         };
         let (id, name) = (id.escape_debug(), name.escape_debug());
         let text = format!("job {id} is held up by {name}{others}: {holdup}; {remedy}");
-        // Circuits may well take turns at the memory.
+        // Circuits may well take turns at the memory, and larger workers may be on their way.
         Some(match holdup {
-            Holdup::NoRoom(_) if !job.is_postponed => remark(text),
+            Holdup::NoRoom(_) | Holdup::TooLarge(_) | Holdup::Declined(..) if !job.is_postponed => {
+                remark(text)
+            }
             _ => pressing(text),
         })
     };
