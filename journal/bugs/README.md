@@ -802,6 +802,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
 - [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
 - [Declined pieces blame the time](declined-pieces-blame-the-time.md)
+- [`optimize` advised to fetch a deleted job](deleted-job-advised-a-fetch.md)
 - [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
 - [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [`fetch` blamed the owner for full disks](fetch-blamed-the-owner-for-full-disks.md)

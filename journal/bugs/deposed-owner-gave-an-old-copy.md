@@ -13,3 +13,5 @@
 **What is left,** from reading and not seen. A successor saves its address beside its work, so for a moment it may have reported a best that a majority of the notes cannot lead to. And a client that reaches control, but only a minority of the notes, may miss a fetched copy that is cheaper than the reported best.
 
 **Test.** `the_copy_of_a_deposed_owner_is_in_doubt` in the scripted `shown.rs`.
+
+**A replaced test.** `a_circuit_that_loses_three_replicas_comes_back_checked_and_stale` demanded exit code 0 of a `fetch` that reaches two of five nodes. A client cannot tell that from the partition above. The test now demands 1 and a fault, and the same checked result. No tester has judged that change.

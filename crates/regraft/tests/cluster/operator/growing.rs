@@ -260,9 +260,10 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     assert_eq!(refused[0]["status"], "unknown");
     let advice =
         "move node2 to a machine of its own: saves wait in 1 group, on fewer than 3 machines";
+    let for_jobs = "a job needs 3 storing machines, and the cluster has 2: add some, or let more of them store";
     // Two machines have fewer voters than three, and `status` also tells of that change while it lasts.
     eventually("that is all its advice", || {
-        cluster.status()["advice"] == json!([advice])
+        cluster.status()["advice"] == json!([advice, for_jobs])
     });
 
     nodes[2] = None;

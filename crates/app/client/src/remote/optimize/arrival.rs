@@ -74,7 +74,9 @@ impl Run<'_> {
             Ok(arrival) => Box::pin(race.write(arrival, shown)).await?,
             Err(stand_in) => Box::pin(race.write_stand_in(stand_in, shown)).await?,
         };
-        if part.circuit.stale && shown.shortfall(&part).is_some() {
+        // What a deleted job has shown is gone with it, and nothing is to be fetched.
+        let is_deleted = part.circuit.fault == Some(regraft_node::Error::Deleted.to_string());
+        if part.circuit.stale && !is_deleted && shown.shortfall(&part).is_some() {
             part.circuit.stopped = StopReason::Fault;
             let cause = || {
                 self.fault(place)
