@@ -12,4 +12,4 @@ A successor could look at all ended rounds instead. It would then hold every rou
 
 **Still open.** A cut that is too short for control to see leaves no such note.
 
-**Tests.** `a_successor_weighs_an_earlier_round_whose_holders_are_back` and `a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends`.
+**Tests.** `a_successor_weighs_an_earlier_round_whose_holders_are_back` fails without the fix. Its first version did not: the simulated cluster's quick repair gave the region a successor. `a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends` passes without the fix too, at each of about 40 moments that were tried. It has one diff, and the tester had 3,000. The tester's script for that second way passed three times after the fix, but also in one rerun before it, since its window is under half a second. So that way is mended by reasoning, and not shown to be.

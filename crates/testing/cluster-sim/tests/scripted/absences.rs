@@ -13,10 +13,12 @@ use regraft_store::GroupId;
 use tokio::time::{sleep, sleep_until};
 
 use crate::pairs::{begin, cancel, cancellation, expect_reported, in_round};
-use crate::script::{JOB, Script, run, seconds, standing};
+use crate::script::{JOB, Script, run, run_repairing_after, seconds, standing};
 
 const NODES: usize = 9;
 const PATIENCE: Duration = Duration::from_secs(20);
+/// No repair begins in a script's time, so an ended region gets no successor.
+const NO_REPAIR: Duration = Duration::from_secs(600);
 /// After this, all five replicas have what three have confirmed.
 const SPREADING: Duration = Duration::from_millis(300);
 
@@ -227,7 +229,7 @@ async fn confirm_as_the_round_ends(script: &Script, group: GroupId) -> Result<u6
 #[test]
 fn a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends() {
     for before_ms in [1_500, 700, 100] {
-        run(1, NODES, async move |script| {
+        run_repairing_after(NO_REPAIR, (1, NODES), async move |script| {
             let (script, first) = begin(script, 2, 45.0).await?;
             let end_ms = confirm_as_the_round_ends(&script, first[0]).await?;
             sleep_until(script.client.control().instant_of(end_ms - before_ms)).await;
@@ -239,7 +241,7 @@ fn a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends() 
 
 #[test]
 fn a_successor_weighs_an_earlier_round_whose_holders_are_back() {
-    run(1, NODES, async |script| {
+    run_repairing_after(NO_REPAIR, (1, NODES), async |script| {
         let (script, first) = begin(script, 2, 140.0).await?;
         confirm_as_the_round_ends(&script, first[0]).await?;
         in_round(&script, 3).await;
