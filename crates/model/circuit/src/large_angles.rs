@@ -3,9 +3,11 @@
 //! Sums are exact here, but other readers round them to a float: `rz(2^54+pi/4)` is `rz(2^54)` to them. A multiple of
 //! 2π that brought the sum back would be rounded too. So such an angle is only ever doubled, halved or negated.
 
+use std::f64::consts::PI;
+
 use rustc_hash::FxHashSet;
 
-use crate::real::Real;
+use crate::real::{Rational, Real};
 use crate::{Angle, Gates};
 
 /// Past this, a float is off by up to 2e-9. No step makes such a sum.
@@ -18,12 +20,26 @@ impl Real {
     pub fn is_huge(&self) -> bool {
         self.approximate().abs() > HUGE
     }
+
+    /// Whether both its multiple of π and the rest are huge, as when whole turns are taken off a huge angle. An
+    /// [`Angle`] drops those turns, so it cannot show that readers round the sum.
+    pub fn has_huge_parts(&self) -> bool {
+        let is_huge = |half_turns: &Rational| half_turns.approximate().abs() * PI > HUGE;
+        self.pi_part().is_some_and(is_huge) && self.clone().with_pi_part(Rational::ZERO).is_huge()
+    }
 }
 
 impl Angle {
     #[inline]
     fn exceeds(&self, bound: f64) -> bool {
         self.as_turns().is_none() && self.radians().abs() > bound
+    }
+
+    /// Whether it is too large to be brought into a range. Its multiple of π does not count, so that no fold stops
+    /// halfway.
+    pub(crate) fn is_too_large_to_fold(&self) -> bool {
+        let rest = || self.to_real().with_pi_part(Rational::ZERO);
+        self.exceeds(LARGE / 2.0) && rest().approximate().abs() > LARGE
     }
 
     /// Whether it is `other` times a whole power of two, of either sign. Both then round alike.

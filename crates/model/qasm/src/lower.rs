@@ -131,7 +131,9 @@ impl Template {
         let would_be_rounded = gate.origin != Origin::File
             && arguments.len() > 1
             && arguments.iter().any(Real::is_huge);
-        if self.kept_gates.has(gate) || would_be_rounded {
+        // Readers take such a sum for another angle than its exact value.
+        let is_rounded = !wires.is_empty() && arguments.iter().any(Real::has_huge_parts);
+        if self.kept_gates.has(gate) || would_be_rounded || is_rounded {
             return self.keep(gate, arguments, wires);
         }
         if gate_set.gives_outline && mark(gate, wires, gate_set, &mut self.gates) {
