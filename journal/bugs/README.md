@@ -16,10 +16,10 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [A circuit with a majority and a steward ended stale](closing-waited-for-silent-replicas.md)
 - [A final best was confirmed after its client had ended](confirmation-cut-off.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](cut-circuit-needs-old-replicas.md)
-- [A cut-off owner ends its circuit without the majority's diffs](cut-off-owner-ends-without-the-majority.md)
+- [The last result of an owner that was cut off became final](cut-off-owner-ended-its-circuit.md)
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
-- [A deposed owner gives an old copy](deposed-owner-gives-an-old-copy.md)
+- [A deposed owner's old copy passed for the best](deposed-owner-gave-an-old-copy.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
 - [`fetch` went back during a takeover](fetch-went-back-during-a-takeover.md)
@@ -59,13 +59,13 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 
 - [A region whose disks had gone back was read as fresh](a-region-that-went-back-was-fresh.md)
 - [An adopted job had no circuits, and `fetch` exited with 0](adopted-job-had-no-circuits.md)
+- [`store export` of a created group went back with exit code 0](bare-export-went-back.md)
 - [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
 - [A replica that was cut off as its job ended passed for whole](cut-off-replica-of-a-finished-group.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
-- [`store export` of a stored group goes back](export-of-a-stored-group-goes-back.md)
 - [A result was final without the diffs of absent holders](final-without-absent-holders.md)
 - [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
@@ -170,7 +170,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
-- [An input that is edited during a job can spoil its final result](edited-input-spoils-the-final-result.md)
+- [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
 - [A recovery with no log of control could not read imported jobs](recovery-could-not-read-imported-jobs.md)
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
@@ -196,7 +196,6 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A circuit whose saving was tried again had two groups](retried-circuit-had-two-groups.md)
 - [A job was searched again after its deadline](searched-after-deadline.md)
 - [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
-- [A new owner forgets the late diffs of an earlier round](successor-forgets-an-earlier-round.md)
 - [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
 - [A successor waited for a search that had ended](successor-waited-for-an-ended-search.md)
 
@@ -223,7 +222,7 @@ A node that answered could not save, search or reach its peers.
 - [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
 - [A node was `ready` without its data](ready-without-data.md)
 - [The replacement of a node that hung was never reached](replacement-of-a-hung-node.md)
-- [A restart beside two dead machines hangs a job](restart-beside-two-dead-hangs-the-job.md)
+- [A restart beside two dead nodes of five hangs a job](restart-beside-two-dead-hangs-a-job.md)
 - [A save waited 2 s for a replica that was cut off from its peers](save-waited-for-a-cut-off-replica.md)
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
 - [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
@@ -276,7 +275,6 @@ Something began before what it needed was there, or ended before its last step.
 - [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
 - [A result was final before its extractor's review](end-without-review.md)
 - [`store export` failed after a move, though `fetch` worked](export-after-move.md)
-- [A heal just before the deadline leaves diffs out](heal-just-before-the-deadline.md)
 - [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
 - [A recovery silenced groups that were saving on three replicas](recovery-silenced-three-holders.md)
 - [A refused drain goes on](refused-drain-goes-on.md)
@@ -672,6 +670,7 @@ It passed what it should refuse, or set no limit on its work.
 - [The page on proofs did not describe the bytes](proof-format-page.md)
 - [A result that did not verify was reported as checked](result-not-read-back.md)
 - [A result that had lost its include was valid](result-without-its-include-was-valid.md)
+- [A result of a rewritten input became the final one](rewritten-input-became-the-final-result.md)
 - [A saved selection raised the T count of the best](selection-raised-t-count.md)
 - [A stand-in was not held to `--inputs` and `--coupling`](stand-in-ignored-the-users-files.md)
 - [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
