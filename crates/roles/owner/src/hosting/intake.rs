@@ -13,6 +13,7 @@ use regraft_control::{Brief, Round};
 use regraft_diff::Rewrite;
 use regraft_job::learned;
 use regraft_job::stored::{File, FileGroup, InputManifest, SavedResult, attachment};
+use regraft_layout::Overgrown;
 use regraft_qasm::{Basis, read_input_within};
 use regraft_rules::{Library, LibraryId};
 use regraft_runtime::memory::resident_bytes;
@@ -25,7 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::crashes::Marks;
-use super::tenure::{NodeFault, Tenure};
+use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
     ChosenLayout, Following, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe,
@@ -276,7 +277,11 @@ impl Tenure {
                         },
                     )
                 };
-                marks.around(|| block_in_place(place)).await
+                let placed = marks.around(|| block_in_place(place)).await;
+                placed.map_err(|cause| match cause.is::<Overgrown>() {
+                    true => self.blame_crowding(dossier, cause),
+                    false => cause,
+                })
             }
             _ => block_in_place(|| lowered.place_as(recipe, None)),
         }
@@ -359,5 +364,21 @@ impl Tenure {
         Ok(block_in_place(|| {
             learned::usable_in(&bytes, &original.checker, || Instant::now() < until)
         }))
+    }
+}
+
+impl Tenure {
+    /// Adds [`NodeFault::Memory`] to the `cause` that a route does not fit, if another node may have the room. Control
+    /// cannot foresee the size of a route, so it would have an idle node try for ever.
+    fn blame_crowding(&self, dossier: &Dossier, cause: anyhow::Error) -> anyhow::Error {
+        /// So many others are tried after a crowded node.
+        const OTHER_NODES: u32 = 3;
+        let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
+        let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
+        let has_fitted = dossier.brief.circuit.first_cost().is_some();
+        match has_fitted || is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
+            true => cause.context(NodeFault::Memory),
+            false => cause,
+        }
     }
 }

@@ -4,8 +4,6 @@
 use std::collections::TryReserveError;
 use std::io::{self, ErrorKind};
 
-use regraft_layout::Overgrown;
-
 /// Says of an error that this node is the cause, so that another may do better.
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub(super) enum NodeFault {
@@ -26,7 +24,7 @@ pub(super) fn is_trouble(cause: &anyhow::Error) -> bool {
             || it.downcast_ref().is_some_and(is_of_the_system)
             || (it.downcast_ref::<regraft_node::Error>()).is_some_and(|it| !it.is_permanent())
     };
-    cause.is::<NodeFault>() || cause.is::<Overgrown>() || cause.chain().any(is_lack)
+    cause.is::<NodeFault>() || cause.chain().any(is_lack)
 }
 
 /// An error that has had a path added has lost its number, and has only its kind. These four kinds are what readers and
