@@ -22,7 +22,6 @@ mod groups;
 mod inquest;
 mod optimize;
 mod report;
-mod shown;
 mod status;
 mod submit;
 mod survey;

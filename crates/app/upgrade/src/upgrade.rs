@@ -1,6 +1,6 @@
 //! The import as a node runs it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -75,7 +75,7 @@ impl Upgrade {
                 .unwrap_or_default(),
             machine: member.map_or_else(|| name.into(), |it| it.machine()),
             zone: None,
-            folder: FolderId::UNKNOWN,
+            folder: FolderId(0),
             memory_bytes: 0,
             stores: true,
             threads: 0,
@@ -113,18 +113,11 @@ impl Import for Upgrade {
         &self,
         late: &JobIds,
         jobs: &JobRegister,
-        holdings: &BTreeMap<String, Vec<u8>>,
-        removed: &BTreeSet<String>,
+        members: &BTreeMap<String, Option<Vec<u8>>>,
     ) -> Result<Vec<Command>, String> {
-        let folders = decode(holdings.iter())?;
+        let folders = decode(members.iter().filter_map(|it| Some((it.0, it.1.as_ref()?))))?;
         let absent = |name: &str| self.absent(name);
-        adoptions((late, jobs), &self.catalogue(), (&folders, removed), absent)
-    }
-
-    fn has_entries_of(&self, job: &str) -> bool {
-        let _stays = self.groups.lock();
-        (self.folder.late_holdings(&[job.into()].into()))
-            .is_ok_and(|it| it.notes().next().is_some())
+        adoptions((late, jobs), &self.catalogue(), (&folders, members), absent)
     }
 
     fn groups(&self) -> Vec<(GroupId, String)> {

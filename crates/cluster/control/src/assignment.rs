@@ -18,10 +18,9 @@ use crate::state::State;
 pub enum Duty {
     /// Run a replica.
     Serve(Seat),
-    /// Merge it into the group, then delete it, and then [release](crate::Command::Release) it. A node that
-    /// is [short of room](crate::Command::Short) may have a seat all the same.
+    /// Merge it into the group, then delete it, and then [release](crate::Command::Release) it.
     Merge,
-    /// Release it, and delete it if it holds no diff, as it should not.
+    /// Delete and release it: it holds nothing but a root.
     Discard,
 }
 
@@ -78,9 +77,6 @@ pub struct Assignment {
     pub circuits: Vec<Ownership>,
     /// Tells which jobs are deleted, if that has changed.
     pub jobs: Option<JobRegister>,
-    /// All deleted jobs for which it [lacks the room](crate::Command::Short), each with the bytes that it
-    /// would get back.
-    pub shortages: BTreeMap<JobKey, u64>,
 }
 
 impl Wire for Assignment {}
@@ -122,7 +118,6 @@ impl State {
             peers,
             circuits: circuits.collect(),
             jobs: (known == 0 || self.tables.jobs_changed > known).then(|| self.job_register()),
-            shortages: self.shortages_of(node),
         })
     }
 
@@ -142,7 +137,6 @@ impl State {
     fn holding(&self, node: NodeId, id: GroupId) -> Holding {
         let group: &Group = &self.groups()[&id];
         let duty = match group.nodes().position(|it| it == node) {
-            Some(_) if self.has_dropped(node, id) => Duty::Merge,
             Some(seat) => Duty::Serve(Seat(seat as u8)),
             None if group.stage == Stage::Abandoned => Duty::Discard,
             None => Duty::Merge,
@@ -155,10 +149,7 @@ impl State {
             bytes: group.bytes,
             duty,
             left: group.former.get(&node).copied().unwrap_or(0),
-            stage: match group.stage {
-                Stage::Unlisted => Stage::Retired,
-                stage => stage,
-            },
+            stage: group.stage,
             seats: group.seats.clone(),
             survivors: group.survivors.clone(),
             may_lack_saved: group.may_lack_saved(),

@@ -64,8 +64,7 @@ pub struct Holder {
 ///
 /// ```text
 /// Placed ──▶ InUse ──▶ Retired
-///    ├─────▶ Abandoned
-///    └─────▶ Unlisted
+///    └─────▶ Abandoned
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -77,9 +76,6 @@ pub enum Stage {
     Retired,
     /// Its owner went before a round listed it, so nothing was ever searched in it.
     Abandoned,
-    /// A recovery may have lost the round that listed it, so it may hold saved diffs, or not even its root. Nodes
-    /// keep it as one that is retired.
-    Unlisted,
 }
 
 /// A group. No node is in `seats` and `former` more than once, and `seats` is empty just when it is

@@ -26,7 +26,6 @@ mod promises;
 mod search;
 mod stalls;
 mod term;
-mod timekeeping;
 
 pub use controller::Controller;
 pub use link::Link;

@@ -23,8 +23,7 @@ pub(crate) struct Abridgement {
 
 #[derive(Default)]
 pub(crate) struct Abridging {
-    /// It never falls within a start.
-    pub number: u32,
+    number: u32,
     base: Vector,
     /// By seat.
     peers: [Peer; MAX_REPLICAS],

@@ -21,8 +21,6 @@ mod alike;
 mod audit;
 mod basis;
 mod body;
-mod branches;
-mod conduct;
 mod definition;
 mod dialect;
 mod equivalence;
@@ -55,7 +53,6 @@ mod relocate;
 mod routes;
 mod runs;
 mod scope;
-mod shallow;
 mod spelling;
 mod split;
 mod standard;
@@ -88,7 +85,6 @@ pub use read::{
     read_qasm_with_phase, read_with_vocabulary, written_extent,
 };
 pub use relocate::{Immovable, Movable, Relocation};
-pub use shallow::{before_shallow_seals, kept_blocks, with_shallow_seals};
 pub use version::Version;
 pub use vocabulary::Vocabulary;
 pub use writer::write_qasm;

@@ -1,7 +1,7 @@
 //! `regraft cluster`.
 
 mod init;
-pub mod leaving;
+mod leaving;
 mod local;
 pub mod recover;
 

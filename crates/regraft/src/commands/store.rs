@@ -172,9 +172,8 @@ impl OneReplica {
     }
 }
 
-/// Exits with 1 if the cluster refused a request or could not be reached, or if an export is a step back.
+/// Exits with 1 if the cluster refused a request or could not be reached.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let mut code = ExitCode::SUCCESS;
     let outcome = match args.action {
         Action::Create {
             input,
@@ -202,16 +201,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             group,
             files,
             rules,
-        } => {
-            let export = async |client, named| {
-                code = export::export(&client, named, &files, rules.rules.as_deref()).await?;
-                Ok(())
-            };
-            group.run(export)
-        }
+        } => group.run(async |client, named| {
+            export::export(&client, named, &files, rules.rules.as_deref()).await
+        }),
     };
     match outcome.map_err(anyhow::Error::downcast::<Error>) {
-        Ok(()) => Ok(code),
+        Ok(()) => Ok(ExitCode::SUCCESS),
         Err(Ok(error)) => print(&failure(&error)).map(|()| ExitCode::FAILURE),
         Err(Err(other)) => Err(other),
     }

@@ -305,12 +305,7 @@ pub struct Group<'a> {
     pub created: Value,
 }
 
-impl<'a> Group<'a> {
-    /// The one of which `store create` printed this.
-    pub fn of(cluster: &'a Cluster, created: Value) -> Self {
-        Self { cluster, created }
-    }
-
+impl Group<'_> {
     pub fn field(&self, name: &str) -> &str {
         self.created[name].as_str().unwrap()
     }

@@ -44,7 +44,6 @@ impl Node {
                 self.report(to, None).await.ok().map(Reply::Report)
             }
             Request::Enlist(..) => None,
-            Request::Candidates => Some(Reply::Candidates(self.transport.candidates())),
         }
     }
 

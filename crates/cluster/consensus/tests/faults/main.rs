@@ -7,7 +7,6 @@
 
 mod ambush;
 mod cluster;
-mod growth;
 mod program;
 mod scenarios;
 mod slowness;

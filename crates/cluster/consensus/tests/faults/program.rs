@@ -1,7 +1,7 @@
 //! What runs on each simulated machine: a node, and a client that checks all that it sees.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -55,8 +55,6 @@ pub struct Board {
     pub foreign: BTreeSet<usize>,
     /// The machines that know their folders to be copies.
     pub copies: BTreeSet<usize>,
-    /// Whom each machine knows of at its next start, besides the members of its log.
-    pub candidates: BTreeMap<usize, Vec<Peer>>,
     pub record: Record,
 }
 
@@ -93,7 +91,6 @@ struct Calls {
     me: usize,
     deaf: Arc<OnceLock<usize>>,
     byte_micros: Arc<AtomicU64>,
-    candidates: Vec<Peer>,
     tcp: Tcp,
 }
 
@@ -116,10 +113,6 @@ impl Transport for Calls {
                 false => reply,
             }
         })
-    }
-
-    fn candidates(&self) -> Vec<Peer> {
-        self.candidates.clone()
     }
 }
 
@@ -150,7 +143,6 @@ pub async fn run(me: usize, folder: PathBuf, board: Rc<RefCell<Board>>) -> Resul
         me,
         deaf: board.borrow().deaf.clone(),
         byte_micros: board.borrow().byte_micros.clone(),
-        candidates: (board.borrow().candidates.get(&me).cloned()).unwrap_or_default(),
         tcp: Tcp::default(),
     };
     // A disk that fails already ends the process.

@@ -54,12 +54,6 @@ pub(super) struct Saving {
 }
 
 impl Saving {
-    /// Takes all of a log, with these `entries` in so many `bytes`, for saved.
-    pub fn resume(&mut self, entries: &Vector, bytes: u64) {
-        self.entries.clone_from(entries);
-        (self.entries_log_size, self.saved_log_size) = (bytes, bytes);
-    }
-
     pub fn waiting(&self) -> usize {
         self.waiters.len()
     }
@@ -145,8 +139,7 @@ impl Replica {
         if self.log_generations() {
             self.log.iter_mut().try_for_each(Log::sync)?;
         }
-        let status = self.roster.status();
-        let (acknowledges, caught_up) = (status.acknowledges, status.caught_up);
+        let (acknowledges, caught_up) = self.standing();
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
         let caught_up =
             caught_up && !self.has_stranded() && !self.salvage.is_held_back && !lacks_root;

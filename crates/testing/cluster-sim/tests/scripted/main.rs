@@ -1,6 +1,5 @@
 //! Simulated clusters in which a chosen fault strikes at a chosen moment.
 
-mod absences;
 mod cuts;
 mod deadlines;
 mod deletions;
@@ -15,7 +14,5 @@ mod progress;
 mod reads;
 mod saves;
 mod script;
-mod shown;
 mod strays;
-mod whole_logs;
 mod workers;

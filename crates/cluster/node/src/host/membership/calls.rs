@@ -55,8 +55,8 @@ pub(crate) enum Told {
         is_earlier: bool,
         /// Whether its keys have their founding token.
         has_token: bool,
-        /// The voters in their mark that the cluster was founded, if they have one.
-        mark: Option<Founders>,
+        /// Whether they have a mark that the cluster was founded.
+        has_mark: bool,
         /// The voters that its machine has seen, and that its cluster file does not list.
         unlisted: Founders,
         /// The voters of each founding that it has agreed to.
@@ -71,8 +71,7 @@ pub(crate) enum Told {
     /// It knows that the cluster exists, and these contacts for it.
     Founded(Vec<String>),
     Done,
-    /// With its [copy](crate::host::imported) of the job's circuits, or with none.
-    Found(Vec<Find>, Vec<regraft_control::Circuit>),
+    Found(Vec<Find>),
 }
 
 impl Ask {
@@ -120,7 +119,6 @@ fn is_for_clients(command: &Command) -> bool {
             | Finish(Fence { epoch: 0, .. }, _)
             | Drain(..)
             | Remove(..)
-            | GiveUp(..)
             | Recover(..)
     )
 }
@@ -152,10 +150,7 @@ impl Host {
                     &controller,
                     position,
                 ))),
-                Ask::Find(job) => {
-                    let copy = self.copy_of(job).await.unwrap_or_default();
-                    Ok(Told::Found(self.find(job).await, copy))
-                }
+                Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
                 Ask::Refused(node) => {
                     self.note_refusal(&controller, node);
                     Ok(Told::Done)
