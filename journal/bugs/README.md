@@ -863,5 +863,6 @@ It raced, passed without running, or demanded what no promise gives.
 - [Simulated cores planned their work as real ones do](simulated-cores-planned-as-real-ones.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
 - [A test's node could not listen on its port](test-lost-its-port.md)
+- [A test purged a job before its holders had seen it hidden](test-purged-before-holders-knew.md)
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)
