@@ -71,6 +71,10 @@ class Cluster:
     def address(self, node: str) -> str:
         return self._network.address(self._hosts.get(node, node))
 
+    def enter(self, node: str) -> list[str]:
+        """The words that run a command on a node's host."""
+        return self._network.enter(node)
+
     def control(self) -> Json:
         """Its `leader` and `voters`."""
         seen: Json = {}

@@ -139,8 +139,15 @@ class Evidence:
 
     def has_majority(self, circuit: str, window: Json) -> bool:
         """In the seats that it was last seen with before a window, or any that it got in it."""
+        return any(is_together(nodes, window) for nodes in self._seatings(circuit, window))
+
+    def keeps_majority(self, circuit: str, window: Json) -> bool:
+        """In the first of those seats. New ones lack what only the absent have saved."""
+        return is_together(self._seatings(circuit, window)[0], window)
+
+    def _seatings(self, circuit: str, window: Json) -> list[list[str]]:
         seatings = [self.replicas[circuit]]
         for status, seats in self._seats:
             if (nodes := seats.get(self._ids[circuit])) and status["start"] <= window["end"]:
                 seatings = [nodes] if status["end"] < window["start"] else [*seatings, nodes]
-        return any(is_together(nodes, window) for nodes in seatings)
+        return seatings

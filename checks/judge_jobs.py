@@ -91,7 +91,8 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
             circuit = graph["circuit"]
             custody = record("custody", circuit=circuit)[-1]
             can_finish = all(is_together(custody[key], window) for key in ("stored_on", "voters"))
-            if not (can_finish and record.has_majority(circuit, window)):
+            can_finish = can_finish and record.keeps_majority(circuit, window)
+            if not can_finish:
                 yield f"{circuit} lost a majority, and came back with stale={graph['stale']}"
             if graph["stale"]:
                 yield from _fetch_makes_up_for(record, graph, window)
@@ -100,6 +101,8 @@ def only_lost_circuits_are_stale(record: Evidence) -> Iterator[Finding]:
                 has_files = any(is_together(it["stored_on"], window) for it in (custody, *during))
                 if not (has_files and is_together(custody["voters"], window)):
                     yield Violation("stale", "it is not marked stale", graph)
+                elif not record.has_majority(circuit, window):
+                    yield Violation("stale", "it is final without most of its replicas", graph)
             if not record.timed:
                 continue
             if graph["stale"] and can_finish and not _had_no_time(custody, window, result):

@@ -92,3 +92,20 @@ def test_files_that_have_got_new_replicas_can_take_a_result(lost: str, is_final:
         Doctoring("seen", "details.stored_on", NODES, "").apply(events)
 
     assert (violations(finished_in_time(lost), doctor) == []) == is_final
+
+
+def test_a_circuit_whose_region_has_lost_its_majority_must_wait_and_may() -> None:
+    def lose_majority(events: list[Json]) -> None:
+        next(each for each in events if each["kind"] == "group")["replicas"] = list("abdez")
+
+    def with_time(events: list[Json]) -> None:
+        lose_majority(events)
+        Doctoring("window", "start", 4.5, "").apply(events)
+
+    def running_on(events: list[Json]) -> None:
+        lose_majority(events)
+        Doctoring("seen", "start", 15, "").apply(events)
+
+    assert violations(without_owner(), with_time) == []
+    found = violations(finished_in_time("nothing"), running_on)
+    assert any("it is final without most of its replicas" in text for text in found)

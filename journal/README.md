@@ -40,6 +40,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Keeping Toffoli gates whole](kept-gates.md)
 - [Listing a wide pytket circuit](pytket-listing.md)
 - [OpenQASM in its own crate](qasm-crate.md)
+- [A pass checks what it returns](passes-check-their-results.md)
+- [Telling a routed code from a circuit that measures early](routed-codes.md)
 
 ## Rules
 
@@ -158,6 +160,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Whose deletion is it?](whose-tombstone.md)
 - [Deleted groups are set aside](setting-aside.md)
 - [Spares for groups that are dying](spares.md)
+- [Closing the replicas of finished groups](closing-finished-replicas.md)
+- [Getting a group out of the dead end of new disks](volunteers.md)
 
 ## Control
 
@@ -186,6 +190,9 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The night on 400 machines, under every kind of fault](night-under-faults.md)
 - [Deletions that may be another history's](setting-folders-aside.md)
 - [A deleted job is hidden in control](hidden-jobs.md)
+- [The cluster's time is the middle one of the voters' clocks](agreed-time.md)
+- [Only a user's request destroys data](only-a-request-destroys.md)
+- [Changing a rule of control](versions-of-controls-rules.md)
 
 ## Running a job
 
@@ -225,6 +232,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Manifests and subfolders](manifests.md)
 - [A huge circuit in pieces](pieces.md)
 - [The service against its aims](service-aims.md)
+- [Absent is not lost](absent-is-not-lost.md)
+- [What is shown is recorded first](shown-results-are-recorded.md)
 
 ## Testing
 
@@ -245,4 +254,4 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 
 ## Bugs
 
-Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. [The checks of 0.3.0](checks-of-0.3.0.md) say what held then, and [some finds](open-finds.md) were left open. The manual has [those that are open today](../docs/known-issues.md).
+Each has [an entry of its own](bugs/README.md). Their [cost together](cost-of-fixes.md) was measured. [The checks of 0.3.0](checks-of-0.3.0.md) say what held then, and [some finds](open-finds.md) were left open. The README has [those that are open today](../README.md#known-issues).

@@ -16,12 +16,16 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [A circuit with a majority and a steward ended stale](closing-waited-for-silent-replicas.md)
 - [A final best was confirmed after its client had ended](confirmation-cut-off.md)
 - [After a cut circuit had moved, `fetch` still needed old replicas](cut-circuit-needs-old-replicas.md)
+- [The last result of an owner that was cut off became final](cut-off-owner-ended-its-circuit.md)
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
+- [A deposed owner's old copy passed for the best](deposed-owner-gave-an-old-copy.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
+- [`fetch` went back during a takeover](fetch-went-back-during-a-takeover.md)
 - [`fetch` beat a result that `optimize` had called fresh](final-result-beaten.md)
 - [A result was called final or fresh before it was recorded](final-result-was-not-recorded.md)
+- [A final result was worse than an earlier `fetch`](final-was-worse-than-a-fetch.md)
 - [Five faults of the nodes' spares](first-faults-of-spares.md)
 - [A result is lost with the five disks of one region](five-disks-of-a-region.md)
 - [A fresh best was lost when four replicas took a closure without the fifth](four-closed-too-early.md)
@@ -34,6 +38,7 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [A spare that is made after a final result beats it in stale reads](late-spare-beats-a-final-result.md)
 - [A fresh best was lost when one disk was replaced beside a half-saved closure](new-disk-closed-too-early.md)
 - [A move by a node saved no spare](node-saved-no-spare.md)
+- [One short disk purged deleted jobs from every disk](one-short-disk-purged-everywhere.md)
 - [A group that was placed just after a blackout read stale](placed-before-nodes-had-joined.md)
 - [Readers disagreed about a spare that was ahead of its group](readers-disagreed-on-spares.md)
 - [Regions that were lost together moved one by one](regions-moved-one-by-one.md)
@@ -54,15 +59,19 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 
 - [A region whose disks had gone back was read as fresh](a-region-that-went-back-was-fresh.md)
 - [An adopted job had no circuits, and `fetch` exited with 0](adopted-job-had-no-circuits.md)
+- [`store export` of a created group went back with exit code 0](bare-export-went-back.md)
 - [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
+- [A replica that was cut off as its job ended passed for whole](cut-off-replica-of-a-finished-group.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
+- [A result was final without the diffs of absent holders](final-without-absent-holders.md)
 - [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
 - [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
 - [A beaten answer was called fresh](fresh-without-evidence.md)
+- [`status --wait` did not wait for a deleted job's copies](hidden-job-was-not-waited-for.md)
 - [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
 - [What was left after five lost disks passed for all](lost-catalogue-looked-whole.md)
 - [An empty file `inputs` showed that a disk had never purged a group](lost-marks-were-a-witness.md)
@@ -71,7 +80,10 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [A missing library was taken for a damaged root](missing-library-taken-for-damage.md)
 - [A group whose first nodes had all died could not be read without control](moved-group-needed-control.md)
 - [A cut circuit without its first round had a fresh best](no-first-round-read-fresh.md)
+- [Partitions took the reported best back, for good](partitions-took-the-best-back.md)
 - [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
+- [`cluster recover` deleted a circuit's saved diffs](recovery-deleted-saved-diffs.md)
+- [A repair made a group fresh that lacked confirmed diffs](repair-made-a-lacking-group-fresh.md)
 - [A job that was had back after restores or purges lacked diffs, and read fresh](restored-or-purged-job-was-fresh.md)
 - [`status` called a cluster ready whose results had gone back](results-gone-back.md)
 - [A second deletion made a stale job fresh](second-deletion-cleared-a-doubt.md)
@@ -80,8 +92,11 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [An unreadable disk beside two damaged ones gave an older best as fresh](unreadable-beside-damage.md)
 - [A circuit with an unreadable frame had a fresh best](unreadable-frame-read-fresh.md)
 - [`status` called a group lost that had never held anything](unused-group-called-lost.md)
+- [An upgrade imported its jobs from whichever old folder started first](upgrade-imported-from-one-folder.md)
 - [Nodes whose files had all gone founded their groups anew](vanished-files-founded-anew.md)
+- [`status --wait` passed while control could confirm nothing](wait-passed-while-control-listed-nothing.md)
 - [Later diffs stood in for one that was unweighed](weighed-by-count.md)
+- [Whole logs passed for new disks, and their group never answered again](whole-logs-passed-for-new-disks.md)
 
 ### An old or foreign disk was trusted
 
@@ -112,13 +127,18 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
 - [A refused folder was changed, now and then](refused-folder-was-tidied.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
+- [Restored founders of a cluster that had grown ran a second control](restored-founders-ran-a-second-control.md)
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
 - [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
 - [After a restore across a move, `fetch` failed for good](restored-spare-is-empty.md)
 - [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
+- [After going back, the next upgrade waited for every listed node](second-upgrade-waited-for-every-machine.md)
 - [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
 - [The log of an abandoned group kept its node from being ready](stray-log-kept-node-unready.md)
+- [A timer purged a job that no user wanted deleted](timer-purged-a-doubted-job.md)
+- [Two folders of a recovered copy were taken for the cluster's](two-recovered-folders-passed.md)
 - [Asking for one job back brought another too](undeleting-brought-back-another-job.md)
+- [An upgrade from 0.4.0 passed for a restore](upgrade-passed-for-a-restore.md)
 
 ### Damage was misjudged
 
@@ -137,8 +157,10 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 - [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
 - [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
 - [A passing read error erased an intact log](read-error-cut-the-log.md)
+- [`status --wait` vouched for logs that were gone](ready-without-its-log.md)
 - [A replica whose log was gone stayed ready](removed-log-still-ready.md)
 - [A repair could double a log](repair-doubled-the-log.md)
+- [A replaced log of control passed for sound](replaced-control-log-passed-for-sound.md)
 - [Salvage dropped a diff whose parent only another replica had](salvage-dropped-a-child.md)
 - [The scrub read the page cache, so rot added up](scrub-read-the-cache.md)
 - [A failed sync did not always stop the node, and a failed read did](stop-judged-by-error-kind.md)
@@ -148,7 +170,9 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
+- [A recovery with no log of control could not read imported jobs](recovery-could-not-read-imported-jobs.md)
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
 - [Carried gain was never reported to control](carried-gain-was-never-reported.md)
@@ -163,6 +187,8 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A run that ran out of memory left no report](out-of-memory-left-no-report.md)
 - [A killed client's unfinished files stayed for good](parts-of-killed-clients.md)
 - [A killed `rules` or `generate` left hidden files for good](parts-of-killed-commands.md)
+- [After a recovery, a circuit with a final result counted as never sent](recovery-failed-a-final-result.md)
+- [A recovery forgets an imported group's spare](recovery-forgets-an-imported-spare.md)
 - [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A repeated `submit --id` compared the wrong terms](repeated-submit-compared-the-wrong-terms.md)
 - [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
@@ -171,11 +197,13 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A job was searched again after its deadline](searched-after-deadline.md)
 - [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
 - [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
+- [A successor waited for a search that had ended](successor-waited-for-an-ended-search.md)
 
 ### An answer was taken for progress
 
 A node that answered could not save, search or reach its peers.
 
+- [A circuit whose input was on absent holders hung its job](absent-input-hung-the-job.md)
 - [`status` gave no advice when ready replicas shared a machine](advice-counts-replicas.md)
 - [What answered but could not save looked well](answers-but-cannot-save.md)
 - [A client that could not reach one node never closed that node's groups](client-cut-from-steward.md)
@@ -193,6 +221,8 @@ A node that answered could not save, search or reach its peers.
 - [An owner died with its steward, and readers waited for both](owner-died-with-its-steward.md)
 - [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
 - [A node was `ready` without its data](ready-without-data.md)
+- [The replacement of a node that hung was never reached](replacement-of-a-hung-node.md)
+- [A restart beside two dead nodes of five hangs a job](restart-beside-two-dead-hangs-a-job.md)
 - [A save waited 2 s for a replica that was cut off from its peers](save-waited-for-a-cut-off-replica.md)
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
 - [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
@@ -213,6 +243,7 @@ An edit, a move or a first start left two ideas of who is a member.
 
 - [Added machines never widened a small catalogue](catalogue-never-widens.md)
 - [A failed read of the cluster file was never repeated](cluster-file-read-once.md)
+- [Drains went below five machines, or never returned](drains-went-below-five-machines.md)
 - [The first `cluster init` after an upgrade undid edits of `cluster.toml`](first-init-undoes-edits.md)
 - [The first `cluster init` after an upgrade undid edits of `store`, `search` and `threads`](first-init-undoes-settings.md)
 - [A circuit placed on the catalogue's machines could not move](group-on-the-catalogue.md)
@@ -222,7 +253,9 @@ An edit, a move or a first start left two ideas of who is a member.
 - [Two nodes that joined on one host counted as two machines](joined-node-was-another-machine.md)
 - [A diff was saved on two machines after a node moved](moved-node-counted-twice.md)
 - [A moved node kept the name of its old machine](moved-node-kept-its-machine.md)
+- [One of three zones had most of the voters](one-zone-had-most-voters.md)
 - [A refused `cluster up` replaced an earlier release's keys](refused-up-replaced-keys.md)
+- [Removed nodes keep their seats](removed-nodes-keep-their-seats.md)
 - [Retiring nodes destroyed a job that had been cut](retiring-loses-rounds.md)
 - [The Slurm example gave no result if a machine never started](slurm-first-start.md)
 - [The Slurm example searched nothing if only its first machine started](slurm-nobody-searched.md)
@@ -243,6 +276,8 @@ Something began before what it needed was there, or ended before its last step.
 - [A result was final before its extractor's review](end-without-review.md)
 - [`store export` failed after a move, though `fetch` worked](export-after-move.md)
 - [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
+- [A recovery silenced groups that were saving on three replicas](recovery-silenced-three-holders.md)
+- [A refused drain goes on](refused-drain-goes-on.md)
 - [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
 - [Asking for a job back stopped a new node's catalogue](undeleting-on-an-empty-folder.md)
 
@@ -254,6 +289,7 @@ A key or a file allowed more than it had to.
 - [The client key could write as a replica](client-wrote-as-a-replica.md)
 - [Other users could read the data folder](data-folder-readable.md)
 - [Keys never expire](keys-never-expire.md)
+- [A replaced result lost its ACL](replaced-result-lost-its-acl.md)
 
 ## Time and room
 
@@ -266,7 +302,9 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A client aborted on a batch that its budget had admitted](client-outgrew-its-budget.md)
 - [A client near its memory limit now and then lost a result](compression-did-not-wait-for-memory.md)
 - [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
+- [Disks that were full one at a time purged a deleted job](disks-full-in-turn-purged-a-job.md)
 - [A job that had ended kept later ones out](ended-job-held-memory.md)
+- [Finished jobs filled the nodes' memory](finished-jobs-filled-the-memory.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
 - [No job could be deleted once the disks were full](full-disks-could-not-be-emptied.md)
@@ -283,11 +321,14 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
 - [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
+- [A long text got no stand-in](long-text-got-no-stand-in.md)
 - [The client's memory budget refused what fitted, and still let many threads abort](memory-budget-refused-what-fits.md)
 - [A node's memory rose from job to job, though each was deleted](memory-rose-over-deleted-jobs.md)
 - [New jobs used up the reserve of a full catalogue, and then none could be deleted](new-jobs-ate-the-reserve.md)
 - [A new disk held every circuit in memory, and libraries stayed for good](node-growth.md)
 - [A batch within the limits aborted every node](node-memory-unbounded.md)
+- [A route that outgrew its node was tried for ever](overgrown-route-was-tried-for-ever.md)
+- [A passing lack of disk, descriptors or a large node failed a circuit for good](passing-trouble-failed-a-circuit.md)
 - [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
 - [Dense QAOA and ZZ circuits aborted nodes and batches](proofs-outgrew-the-memory.md)
 - [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
@@ -319,6 +360,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 It was fixed where the work was not, it had no end, or the plan of the time left some work out.
 
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
+- [A dropped copy kept restarted nodes from being ready](dropped-copy-kept-nodes-unready.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
 - [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
@@ -417,6 +459,8 @@ Signals, terminals, locks, clocks and process IDs.
 - [A manifest's options were dropped in silence](manifest-lost-its-options.md)
 - [A data folder that was moved under its node was made anew](moved-folder-made-anew.md)
 - [Two inputs whose names are not UTF-8 shared one result](names-not-utf8.md)
+- [One worker's clock moved the cluster's time, which purged jobs](one-clock-purged-jobs.md)
+- [A jump of the owner's clock ends a job](owners-clock-ends-a-job.md)
 - [Commands panicked if they could not start a thread](panic-without-a-thread.md)
 - [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
@@ -437,13 +481,18 @@ The result was right by the specification, and its reader did not follow that.
 
 - [A result gained an include that its input lacked](added-include-clashed.md)
 - [Aer refused an opened definition that stores to its register](aer-refused-an-opened-store.md)
+- [Braket gave a result other bit strings, depending on a branch](braket-lost-the-qubits-of-a-branch.md)
 - [Braket refused the result of OpenQASM 2 with `ecr` or `iswap`](braket-refused-ecr-in-version-2.md)
 - [A Braket result gained a qubit](braket-result-gained-a-qubit.md)
 - [Cirq could not read an OpenQASM 3 result with `ecr`](cirq-could-not-read-ecr.md)
 - [A kept definition lost its annotation](definition-lost-its-annotation.md)
 - [A kept Braket gate passed an integer to a copied one](float-factor-dropped.md)
+- [A huge `rzz` is folded by a rounded π](huge-rzz-is-folded-by-a-rounded-pi.md)
 - [Arguments lost their types on the way to Braket](integer-arguments.md)
+- [An inverse `u3` adds to a huge angle](inverse-u3-adds-to-a-huge-angle.md)
 - [Braket divided a kept gate's parameter as an integer](kept-gate-divided-integers.md)
+- [In a file, a large angle swallowed its neighbour](large-angle-swallowed-its-neighbour-in-a-file.md)
+- [`verify` refuses a new result with a huge `rzz`](own-result-with-a-huge-rzz-is-refused.md)
 - [A file's own `crz` got a float for an integer](own-standard-gate-got-a-float.md)
 - [Qiskit permuted the angles of a kept gate with 11 parameters](parameters-out-of-order.md)
 - [PennyLane's OpenQASM 3 reader took an input, and not its result](pennylane-cannot-read-results.md)
@@ -457,6 +506,7 @@ The result was right by the specification, and its reader did not follow that.
 - [A file with no version line came back as OpenQASM 2](result-in-another-version.md)
 - [A result did not load in its input's tool](result-names-clash.md)
 - [Two kinds of result with no include could not be read](results-with-no-include-were-invalid.md)
+- [The gates of a verbatim box were optimised](sealed-gates-were-optimised.md)
 - [PennyLane refused statements that a result had split](split-statements-were-refused.md)
 - [A result returned its values in another order](values-changed-places.md)
 - [Braket's noise simulator skipped the gates of a verbatim box](verbatim-box-folded.md)
@@ -483,6 +533,7 @@ Scopes, definitions and names that clash.
 - [A Braket file with its own `i` or `v` was refused](own-i-refused.md)
 - [A parameter with a gate's name cost the result](parameter-taken-for-a-gate.md)
 - [A long file was lowered differently on several threads](pieces-read-otherwise.md)
+- [Random circuits were held whole as codes](random-circuits-held-as-codes.md)
 - [A redefined gate under a kept modifier was refused](redefined-gate-under-a-modifier.md)
 - [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
 - [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
@@ -490,13 +541,21 @@ Scopes, definitions and names that clash.
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
 - [`--zero` took a subroutine for the standard gate of its name](subroutine-taken-for-a-diagonal-gate.md)
 - [A reset of a whole register refused a free layout](whole-reset-refused-a-layout.md)
+- [A wrapped measurement freed the syndrome extraction before it](wrapped-measurement-freed-syndromes.md)
+- [A known zero survived a subroutine that a barrier called](zero-survived-a-call-in-a-barrier.md)
 
 ### Qiskit or pytket did something else
 
 What the passes hand over and take back, which no proof covers.
 
+- [A block landed on other qubits](block-landed-on-other-qubits.md)
+- [Bloqs were lowered wrongly, or not at all](bloqs-were-lowered-wrongly.md)
+- [A target whose rotation is bounded refused blocks](bounded-rotation-refused-blocks.md)
+- [Cirq's pass ignored pairs that all missed the circuit](cirq-ignored-pairs-that-all-missed.md)
 - [A gate that a target has at one angle got any angle](fixed-angle-got-any-angle.md)
 - [The Qiskit pass raised `OverflowError` on a partly bound circuit](folded-expression.md)
+- [A free layout missed a pending one on the register `q`](free-layout-missed-a-pending-one-on-q.md)
+- [In a pass, a large angle swallowed its neighbour](large-angle-swallowed-its-neighbour-in-a-pass.md)
 - [A target whose pairs were all dead was used all the same](last-dead-pair-was-used.md)
 - [A pytket circuit on nodes with gaps stayed off the map](nodes-with-gaps-stayed-off-the-map.md)
 - [With a target, a condition inside an instruction read another bit](opened-condition-read-another-bit.md)
@@ -512,20 +571,24 @@ What the passes hand over and take back, which no proof covers.
 - [Results of the passes could not run on their device](passes-never-asked-the-target.md)
 - [The Qiskit pass's result took minutes to bind](phase-slow-to-bind.md)
 - [The Qiskit pass and plugin refused sound inputs](plugin-failed-where-qiskit-works.md)
+- [The plugin rounded a sum of angles away](plugin-rounded-a-sum.md)
 - [The plugin took a result of Qiskit's that the device could not run](plugin-took-what-could-not-run.md)
 - [With a target, a fractional power became another matrix](power-took-another-root.md)
 - [The pytket pass did not cancel a rotation against its inverse](pytket-inverse.md)
 - [The pytket pass erased earlier passes' maps](pytket-maps-were-replaced.md)
+- [pytket's qubits moved with no record, or stayed off the map](pytket-qubits-moved-unrecorded.md)
 - [The pytket pass broke a circuit that reads the shot number](pytket-shot-number.md)
 - [Merged angles were wrong, or could not be bound](qiskit-adds-angles-wrongly.md)
 - [Qiskit results that their target could not run](qiskit-results-off-the-target.md)
 - [Qiskit results stalled `compose`, ended in phase gates, or lost their layout's registers](qiskit-results-that-qiskit-trips-on.md)
 - [The Qiskit pass refused a circuit that needs a qubit in no pair](qubit-in-no-pair-was-unusable.md)
 - [Qiskit 2.3 could not load a result from QPY](results-failed-qpy-on-qiskit-2-3.md)
+- [A store crossed a break](store-crossed-a-break.md)
 - [The plugin took a swap for a gate that Qiskit rounds](swap-taken-for-a-rounded-gate.md)
 - [A target overrode a given map's directions](target-overrode-a-maps-directions.md)
 - [The passes refused operations that span qubits without coupling them](uncoupled-operations-refused.md)
 - [The pytket pass turned `YYPhase` round in a wide circuit](wide-yy-turned.md)
+- [`zero` followed a layout that was not applied](zero-followed-a-pending-layout.md)
 
 ### Pairs, directions or order were lost
 
@@ -551,7 +614,9 @@ They were read from the lowered or routed gates, which no longer show them.
 - [A routed circuit lost its layout for no gain](routed-circuit-moved-for-nothing.md)
 - [A routed code was refused on its own grid, renumbered](routed-code-could-not-move.md)
 - [A routed circuit came back off its device](routed-off-device.md)
+- [A subroutine's swap came back against a one-way map](subroutine-ran-against-a-one-way-map.md)
 - [One `swap` voided all directions of a one-way map](swap-voided-a-map.md)
+- [A swap ran against the map where the library had no `cx`](swap-without-cx-ran-against-the-map.md)
 - [Swaps followed the final measurements](swaps-among-final-measurements.md)
 - [Swaps made a one-way pair two-way](swaps-made-pairs-two-way.md)
 - [Symmetric gates came back against the input's direction](symmetric-gates-turned.md)
@@ -566,10 +631,12 @@ The search, the store and the written file each have their own.
 - [Barriers hid a greater depth](barriers-hid-a-greater-depth.md)
 - [A running job's second fetch was dearer than its first](best-so-far-got-dearer.md)
 - [A rerun replaced a cheaper route of `rzz`](cheaper-route-of-rzz-was-replaced.md)
+- [`compare` passed a dearer result](compare-passed-a-dearer-result.md)
 - [A later fresh result was dearer once it was spelt](dearer-once-spelt.md)
 - [A result that removed no two-qubit gate was over twice as deep](deeper-for-no-two-qubit-gain.md)
 - [A free layout doubled gates that needed no swap](free-layout-doubled-rzz.md)
 - [Kept Quantinuum calls counted as nothing, and a cheaper result was lost](kept-calls-counted-as-nothing.md)
+- [A loop spent the slack in depth once for each turn](loop-outgrew-the-bound-on-depth.md)
 - [A circuit in `rzz` that was only moved showed a gain, or kept a `ccx`](moved-rzz-showed-a-gain.md)
 - [The passes returned more gates than they were given](passes-made-circuits-worse.md)
 - [A placed circuit had each `rzz` as two gates](placed-rzz-were-opened.md)
@@ -604,7 +671,9 @@ It passed what it should refuse, or set no limit on its work.
 - [The page on proofs did not describe the bytes](proof-format-page.md)
 - [A result that did not verify was reported as checked](result-not-read-back.md)
 - [A result that had lost its include was valid](result-without-its-include-was-valid.md)
+- [A result of a rewritten input became the final one](rewritten-input-became-the-final-result.md)
 - [A saved selection raised the T count of the best](selection-raised-t-count.md)
+- [A stand-in was not held to `--inputs` and `--coupling`](stand-in-ignored-the-users-files.md)
 - [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
 - [`verify` fell back on an old reading of the result](verify-read-a-result-the-old-way.md)
 - [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
@@ -645,6 +714,7 @@ Overflows, quadratic time and plans that could not be proved.
 - [The score of a long route overflowed](route-score-overflowed.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
 - [Many cancellations on one wire took quadratic time](runs-of-placeholders.md)
+- [An `rzz` beside a routed parity check panicked](rzz-in-a-routed-code-panicked.md)
 - [A shuffle gave two entanglers one time](shuffle-gave-two-gates-one-time.md)
 - [A batch of thousands was not read in time under a hardware library](speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](spelling-overruns-time.md)
@@ -656,6 +726,7 @@ Overflows, quadratic time and plans that could not be proved.
 
 The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 
+- [A bad night forgot its `--from`](bad-night-forgot-its-from.md)
 - [One bad night lost the gain of all earlier nights](bad-night-lost-all-gain.md)
 - [A kill during a rerun left a damaged proof](bridge-of-two-proofs.md)
 - [A cheaper result gave way to a dearer one over braces](cheaper-result-in-other-words.md)
@@ -675,6 +746,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
+- [A postponed night ends without the gain of its `--from`](postponed-night-ends-without-its-from.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
 - [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
@@ -701,9 +773,11 @@ It had stored less, or meant something else.
 - [`fetch` returned an earlier release's job that was not equal to its input](old-job-misread.md)
 - [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
 - [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
+- [`verify` refuses a right result of 0.4.0 with a huge `u3`](old-result-with-a-huge-u3-is-refused.md)
 - [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
 - [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
 - [`verify` refused right results of earlier releases](right-old-results-refused.md)
+- [The fixes to kept statements refused right results of 0.4.0](right-results-of-0-4-0-were-refused.md)
 - [An earlier job's best was fetched as the bare input, marked fresh](saved-best-fetched-as-input.md)
 - [`status --wait` failed for ever beside a spare of 0.3.0](spare-ahead-counted-as-a-loss.md)
 - [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](turned-gate-in-a-version-2-proof.md)
@@ -720,23 +794,30 @@ It had stored less, or meant something else.
 A sum was taken at the wrong time, or a cause was guessed.
 
 - [A submitted job hid the loss of its workers](a-submitted-job-hid-its-lost-workers.md)
+- [`status` advised to start a refused node, and to delete the job that only it held](advice-on-a-refused-folder.md)
 - [A healthy job that lacked time got a `fault`](ample-time-misjudged.md)
 - [Carried gain was reported as redone](carried-gain-as-redone.md)
+- [Carried gain was reported as saved and undone](carried-gain-counted-twice.md)
 - [`compare` overlooked an input that had failed](compare-overlooked-a-failed-input.md)
 - [A circuit whose time ran out as it was opened blamed control](control-blamed-at-once.md)
 - [A report took its counts from a replica that was cut off](counts-from-cut-off-replica.md)
 - [Workers that were cut off looked like a lack of time](cut-off-workers-exit-0.md)
+- [Declined pieces blame the time](declined-pieces-blame-the-time.md)
+- [`optimize` advised to fetch a deleted job](deleted-job-advised-a-fetch.md)
 - [Exit 0 hid a dead cluster](exit-0-hid-a-dead-cluster.md)
 - [A failed input hid its circuit's fault](failure-hid-its-fault.md)
 - [`fetch` blamed the owner for full disks](fetch-blamed-the-owner-for-full-disks.md)
 - [`fetch` reported nothing as carried](fetch-reported-nothing-as-carried.md)
+- [A fresh best of a circuit in pieces was one piece's](fresh-best-was-one-piece.md)
 - [A batch that full disks kept out of the store exited 0](full-disks-no-fault.md)
 - [The report's gain was lost or counted twice at a takeover](gain-counts-lost.md)
 - [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
+- [An older copy hid the fault that had prevented a search](late-copy-hid-a-fault.md)
 - [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
 - [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
 - [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
 - [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
+- [Python hid refusals and warnings](python-hid-refusals-and-warnings.md)
 - [A report had the counts from the time of a move](report-counts-stopped-at-a-move.md)
 - [The report forgot a move if the old group ended best](report-forgot-a-move.md)
 - [Three false statements about a result](reports-said-what-was-not-so.md)
@@ -745,18 +826,20 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
 - [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
 - [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
-- [`status` advised to start a refused node, and to delete the job that only it held](advice-on-a-refused-folder.md)
 - [`status` compared readings of different times](status-compared-readings-of-different-times.md)
 - [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
+- [`status` reported a loss while the holders were only away](status-reported-a-false-loss.md)
 - [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)
+- [A subfolder behind a closed one is left out](subfolder-behind-a-closed-one-is-left-out.md)
 - [The count of tries stood still while workers searched](tries-stood-still.md)
+- [A subfolder that could not be listed passed](unlisted-subfolder-passed.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)
-- [Carried gain was reported as saved and undone](carried-gain-counted-twice.md)
 
 ### One failure was taken for another
 
 A refusal, a lack of room or a lost machine was handled as if it meant something else.
 
+- [A declined circuit waits for the largest node](declined-circuit-waits-for-the-largest-node.md)
 - [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
 - [One long line left others without an outcome](long-line-ends-save.md)
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
@@ -780,5 +863,6 @@ It raced, passed without running, or demanded what no promise gives.
 - [Simulated cores planned their work as real ones do](simulated-cores-planned-as-real-ones.md)
 - [The cluster's simulation ran out of open files](simulation-ran-out-of-files.md)
 - [A test's node could not listen on its port](test-lost-its-port.md)
+- [A test purged a job before its holders had seen it hidden](test-purged-before-holders-knew.md)
 - [Some tests of nodes showed less than they seemed to](tests-that-showed-nothing.md)
 - [Some tests were weaker than they looked](tests-weaker-than-they-looked.md)

@@ -2,18 +2,20 @@
 
 import os
 import re
-import warnings
 from collections.abc import Iterable, Iterator, Set
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Literal, TypedDict, Unpack
 
-from regraft._program import NOTHING_CARRIED, WARNED, RegraftError, StrPath, run
+from regraft._program import Answer, RegraftError, StrPath, failed, run, warn
 from regraft._results import Report, Verification
 from regraft._zeros import Zero, zero_list
 
 Coupling = StrPath | Iterable[tuple[int, int] | tuple[int, int, float]] | None
+
+NO_DIRECTIONS = "the map is taken to have no directions"
+"""How the warning begins that a result may go against its map."""
 
 
 class JobOptions(TypedDict, total=False):
@@ -74,7 +76,7 @@ class CircuitsFailedError(RegraftError):
 
     def __init__(self, report: Report) -> None:
         super().__init__(report)
-        self.report = report
+        self.report, self.job = report, report.job
 
     def __str__(self) -> str:
         unsearched = (each for each in self.report.circuits if each.fault)
@@ -102,8 +104,8 @@ def optimize(
         RegraftError: nothing could be done.
 
     Warns:
-        RuntimeWarning: the time ran out before some input was searched, some result is stale, or
-            nothing could be carried from some part of `from_`.
+        RuntimeWarning: for each warning of the program, as when the time ran out before some input
+            was searched, some result is stale, or nothing could be carried from `from_`.
     """
     return optimize_listed(inputs, out, options, None)
 
@@ -121,9 +123,9 @@ def optimize_listed(
     check_names(options)
     with as_flags(options) as flags:
         flags |= {"out": out, "job-list": job_list}
-        warned = (NOTHING_CARRIED,) if is_turned_later else WARNED
-        answer = run("optimize", as_paths(inputs), flags, warned=warned)
-    return judged(Report.from_json(answer, Path(out)), stacklevel=4)
+        muted = (NO_DIRECTIONS,) if is_turned_later else ()
+        answer = run("optimize", as_paths(inputs), flags, muted=muted)
+    return judged(answer, Path(out))
 
 
 def as_paths(inputs: StrPath | Iterable[StrPath]) -> list[StrPath]:
@@ -147,17 +149,19 @@ def kept_gates(options: JobOptions) -> str | None:
     return (gates if isinstance(gates, str) else ",".join(gates)) or None
 
 
-def judged(report: Report, stacklevel: int) -> Report:
-    """Raises or warns if `report` has bad news."""
+def judged(answer: Answer, out: Path) -> Report:
+    """The report on the results in `out`. Raises or warns if there is bad news."""
+    report = Report.from_json(answer.json, out)
     if report.failures or any(circuit.fault for circuit in report.circuits):
         raise CircuitsFailedError(report)
+    if answer.errors:
+        raise failed("\n".join(answer.errors), report.job)
     for count, what in (
         (sum(each.had_no_time for each in report.circuits), "had no search before time ran out"),
         (sum(each.stale for each in report.circuits), "are stale, and may lack saved gain"),
     ):
         if count:
-            message = f"{count} of {len(report.circuits)} circuits {what}"
-            warnings.warn(message, RuntimeWarning, stacklevel=stacklevel)
+            warn(f"{count} of {len(report.circuits)} circuits {what}")
     return report
 
 
@@ -178,9 +182,16 @@ def verify(
         InvalidProofError: it does not.
         RegraftError: a file could not be read.
     """
-    with _as_flag(coupling) as pairs:
-        flags = {"rules": rules, "coupling": pairs, "layout": layout, "threads": threads}
-        verdict = run("verify", [original, output, proof], {**flags, "zero": zero_list(zero)})
+    terms = Options(rules=rules, coupling=coupling, layout=layout, zero=zero, threads=threads)
+    return verified([original, output, proof], terms)
+
+
+def verified(files: list[StrPath], options: Options, muted: tuple[str, ...] = ()) -> Verification:
+    """As `verify`, with those of `options` that it has. See `run` for `muted`."""
+    with _as_flag(options.get("coupling")) as pairs:
+        flags = {name: options.get(name) for name in ("rules", "layout", "threads")}
+        flags |= {"coupling": pairs, "zero": zero_list(options.get("zero"))}
+        verdict = run("verify", files, flags, muted=muted).json
     if not verdict["valid"]:
         raise InvalidProofError(verdict["error"])
     return Verification.from_json(verdict)
@@ -220,7 +231,7 @@ def verify_batch(
     with _as_flag(coupling) as pairs:
         flags = {"rules": rules, "coupling": pairs, "layout": layout, "threads": threads}
         flags["zero"] = zero_list(zero)
-        verdicts = run("verify", [inputs, out], flags, codes=(0, 1, 2))["circuits"]
+        verdicts = run("verify", [inputs, out], flags, codes=(0, 1, 2)).json["circuits"]
     if failures := [f"{each['name']}: {each['error']}" for each in verdicts if not each["valid"]]:
         raise InvalidProofError("\n".join(failures))
     return {each["name"]: Verification.from_json(each) for each in verdicts}

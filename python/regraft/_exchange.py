@@ -34,7 +34,17 @@ from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 from typing import Any, Generic, NamedTuple, TypeVar
 
-from regraft._api import Options, check_names, kept_gates, optimize_listed, verify, verify_batch
+from regraft._api import (
+    NO_DIRECTIONS,
+    Options,
+    check_names,
+    kept_gates,
+    listed_pairs,
+    optimize_listed,
+    verified,
+    verify_batch,
+)
+from regraft._left_out import LeftOut, spare_sites
 from regraft._program import RegraftError, StrPath, delete_job
 from regraft._results import CircuitReport, Layout, Verification
 from regraft._zeros import zero_list
@@ -50,6 +60,9 @@ Operation = TypeVar("Operation")
 Result = TypeVar("Result")
 
 PASS_SECONDS = 10.0
+
+# The program adds angles exactly, but a float of this size holds a sum only to 2e-10.
+_LARGE_ANGLE = 2.0**20
 
 # Without the include, a file whose gates all have Braket's names is answered in Braket's dialect.
 _HEADER = 'OPENQASM 3.0;\ninclude "stdgates.inc";\n'
@@ -189,6 +202,8 @@ class Builder(Generic[Gate, Operation, Result]):
     circuit: Callable[[Iterator[Operation], Layout | None], Result]
     own: Callable[[], Iterable[Operation]]
     """The operations of the circuit that is optimised."""
+    check: Callable[[str], Callable[[str, Result], None]] = lambda _: lambda *_: None
+    """Checks the file that was sent, and gives the check of a result against the proved file."""
 
 
 class Exchange(Generic[Operation]):
@@ -216,10 +231,17 @@ class Exchange(Generic[Operation]):
         self._kept_on: list[list[Hashable]] = []
         self._bits: dict[Hashable, str] = {}
         self._in_half_turns = in_half_turns
-        self._definitions = definitions
+        self._definitions, self._text = definitions, ""
+        pairs = listed_pairs(options.get("coupling")) if self._is_free else ()
+        is_wider = pairs and max(map(max, pairs)) + 1 < len(qubits)
+        self._left_out = LeftOut() if is_wider else None
+        self.needs_every_use = bool(is_wider)
+        """Whether a line that `keep` gave must not be sent twice."""
 
     def linear(self, constant: float, terms: Iterable[tuple[float, Angle]]) -> str:
         """The text for a constant plus multiples of expressions, which are treated as unrelated."""
+        if _LARGE_ANGLE < abs(constant) < math.inf:
+            constant = math.remainder(constant, 4) if self._in_half_turns else _reduced(constant)
         parts = [f"{_factor(constant)}*pi" if self._in_half_turns else _number(constant)]
         for factor, expression in terms:
             if expression not in self._symbols:
@@ -254,6 +276,8 @@ class Exchange(Generic[Operation]):
         """
         # A statement needs a wire, so operations that have none share a spare one.
         wires, head = [*wires] or [()], ""
+        if self._left_out:
+            self._left_out.note(len(self._kept), wires)
         if self._is_free or self.has_zeros:
             bits = self._bits_among(wires)
             head = f"if ({' && '.join(bits)})" if bits else ""
@@ -272,14 +296,22 @@ class Exchange(Generic[Operation]):
         line = f"box {{ {line}{inside} }}" if is_boxed else line
         line = f"{head} {line}\n" if head else f"{line}\n"
         marked = acted_on if self.has_map and self._is_free else ()
-        return "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in marked) + line
+        line = "".join(f"{_MARK} {self._wires[qubit]}; }}\n" for qubit in marked) + line
+        if not self._left_out:
+            return line
+        waiting = (it for it in wires if it not in acted_on)
+        probes = (self._left_out.probe(len(self._kept) - 1, it, self._wires[it]) for it in waiting)
+        return "".join(probes) + line
 
     def keep_diagonal(
         self, operation: Operation, wires: Iterable[Hashable], qubits: Sequence[Hashable]
     ) -> str:
         """As `keep`, if it `has_zeros`, for a conditioned `cz` on these `qubits`, or a conditioned
         diagonal gate on one. Their known values outlast that."""
+        wires = [*wires]
         condition = " && ".join([*self._bits_among(wires), f"{len(self._kept)} >= 0"])
+        if self._left_out:
+            self._left_out.note(len(self._kept), wires)
         self._kept.append(operation)
         self._kept_on.append([*qubits])
         return f"if ({condition}) {'cz' if len(qubits) == 2 else 'z'}{self.operands(qubits)}"
@@ -319,6 +351,7 @@ class Exchange(Generic[Operation]):
             source = Path(folder, "circuit.qasm")
             with collector_paused():
                 source.write_text(self.text(lines), encoding="utf-8")
+            check = checker.submit(builder.check, self._text)
             (report,) = _optimize_once(
                 source,
                 Path(folder, "out"),
@@ -326,19 +359,15 @@ class Exchange(Generic[Operation]):
                 is_turned_later=is_turned_later,
             )
             if report.unchanged and not names_a_library(options):
+                check.result()
                 return self._as_it_is(report.layout, builder), (0.0, []), report
-            verdict = checker.submit(
-                verify,
-                source,
-                report.output,
-                report.proof,
-                rules=options.get("rules"),
-                coupling="auto" if options.get("coupling") is None else options["coupling"],
-                layout=options.get("layout"),
-                zero=options.get("zero"),
-                threads=options.get("threads"),
-            )
-            result = self.result(report, builder)
+            # The search has warned of the map's directions already, if need be.
+            files: list[StrPath] = [source, report.output, report.proof]
+            terms = _for_the_program(options)
+            if terms.get("coupling") is None:
+                terms["coupling"] = "auto"
+            verdict = checker.submit(verified, files, terms, (NO_DIRECTIONS,))
+            result = self._checked(report, builder, check.result())
             return result, self.read_sum(_phase_of(verdict.result())), report
 
     def _as_it_is(
@@ -357,8 +386,19 @@ class Exchange(Generic[Operation]):
 
     def result(self, report: CircuitReport, builder: Builder[Gate, Operation, Result]) -> Result:
         """The circuit that the program has made of its `text`, but for the global phase."""
+        return self._checked(report, builder, builder.check(self._text))
+
+    def _checked(
+        self,
+        report: CircuitReport,
+        builder: Builder[Gate, Operation, Result],
+        check: Callable[[str, Result], None],
+    ) -> Result:
         with collector_paused():
-            return builder.circuit(self._read(report, builder), report.layout)
+            proved = report.output.read_text(encoding="utf-8")
+            result = builder.circuit(self._read(proved, report.layout, builder), report.layout)
+            check(proved, result)
+            return result
 
     def text(self, lines: Iterable[str]) -> str:
         """The file that has these `lines`."""
@@ -367,12 +407,14 @@ class Exchange(Generic[Operation]):
         inputs = "".join(f"input float[64] {name};\n" for name in self._symbols.values())
         bits = f"bit[{len(self._qubits)}] m;\n" if "measure" in body else ""
         bits += f"bit[{len(self._bits)}] w;\n" if self._bits else ""
-        return f"{_HEADER}{self._definitions}{inputs}{bits}qubit[{len(self._wires)}] q;\n{body}"
+        head = f"{_HEADER}{self._definitions}{inputs}{bits}qubit[{len(self._wires)}] q;\n"
+        self._text = head + body
+        return self._text
 
     def _read(
-        self, report: CircuitReport, builder: Builder[Gate, Operation, Result]
+        self, proved: str, layout: Layout | None, builder: Builder[Gate, Operation, Result]
     ) -> Iterator[Operation]:
-        sites = self._qubits if report.layout is None else builder.qubits(report.layout)
+        sites = self._qubits if layout is None else builder.qubits(layout)
         wires = {f"q[{index}]": qubit for index, qubit in enumerate(sites)}
 
         @cache
@@ -386,22 +428,37 @@ class Exchange(Generic[Operation]):
         def qubits(text: str) -> tuple[Hashable, ...]:
             return tuple(map(wires.__getitem__, text[:-1].split(",")))
 
+        def kept(number: int, operands: str) -> Operation:
+            if layout is None or not (old := self._kept_on[number]):
+                return self._kept[number]
+            lost = left_out.lost(number, old) if left_out else []
+            staying = [it for it in old if it not in lost] if lost else old
+            moves = dict(zip(staying, qubits(operands) if staying else (), strict=True))
+            starts = [layout.initial[places[it]] for it in lost]
+            spare = spare_sites(starts, range(width, len(sites))) if lost else []
+            moves |= {it: sites[site] for it, site in zip(lost, spare, strict=True)}
+            return builder.move(self._kept[number], moves)
+
         @cache
         def operations(line: str) -> list[Operation]:
             if delay := _DELAY.search(line) or _DIAGONAL.search(line):
-                kept = self._kept[number := int(delay[1])]
-                if report.layout is None or not (old := self._kept_on[number]):
-                    return [kept]
-                new = qubits(delay[2])
-                # A barrier has lost the idle qubits that the map has no room for, which come last.
-                new += tuple(sites[len(sites) - len(old) + len(new) :])
-                return [builder.move(kept, dict(zip(old, new, strict=True)))]
+                due = left_out.due(int(delay[1]), dropped) if left_out and dropped else []
+                return [*(kept(it, "") for it in due), kept(int(delay[1]), delay[2])]
             head, _, operands = line.rpartition(" ")
             return [builder.place(gate, qubits(operands)) for gate in gates(head)]
 
-        _, _, statements = report.output.read_text(encoding="utf-8").partition("] q;\n")
+        def rest() -> Iterator[Operation]:
+            yield from (kept(it, "") for it in sorted(dropped))
+
+        header, _, statements = proved.partition("] q;\n")
+        width, left_out, dropped = int(header.rpartition("[")[2]), self._left_out, set[int]()
+        places = {qubit: place for place, qubit in enumerate(self._qubits)}
+        if left_out:
+            statements = left_out.without_probes(statements)
+            found = (*_DELAY.findall(statements), *_DIAGONAL.findall(statements))
+            dropped = set(range(len(self._kept))).difference(int(it[0]) for it in found)
         lines = (line for line in statements.splitlines() if not line.startswith(_STAND_INS))
-        return chain.from_iterable(map(operations, lines))
+        return chain(chain.from_iterable(map(operations, lines)), rest())
 
     def read_sum(self, text: str) -> Linear:
         """A sum that the program wrote, such as `3*pi/4-s0/2+0.1`."""
@@ -421,6 +478,11 @@ class Exchange(Generic[Operation]):
 
 def _line(statement: str, *, is_boxed: bool) -> str:
     return f"box {{ {statement} }}\n" if is_boxed else f"{statement}\n"
+
+
+def _reduced(angle: float) -> float:
+    """The same angle for every gate, from -2 pi to 2 pi. A remainder would round pi first."""
+    return 2 * math.atan2(math.sin(angle / 2), math.cos(angle / 2))
 
 
 def _number(value: float) -> str:

@@ -11,21 +11,41 @@ from collections.abc import Mapping, Sequence
 from importlib import metadata
 from itertools import takewhile
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 StrPath = str | os.PathLike[str]
 Json = dict[str, Any]
 
-# With these exit codes the program has printed its JSON; 1 means that the JSON holds bad news.
+# With these exit codes the program has printed its answer; 1 means that there is bad news.
 _ANSWERED = (0, 1)
 
-NOTHING_CARRIED = "nothing is carried"
-WARNED = (NOTHING_CARRIED, "the map is taken")
-"""How the messages begin which say that a job is not what was asked for."""
+# A message begins with its level, which may follow a time or a file's name. Indented lines go on.
+_MESSAGE = re.compile(
+    r"^(?:\S+ +(?:WARN|ERROR) \S+: |(?P<error>error: )|(?P<file>.*?: )??warning: )"
+    r"(?P<text>.*(?:\n[ \t].*)*)",
+    re.MULTILINE,
+)
+_JOB = re.compile(r"^job (\S+)$", re.MULTILINE)
 
 
 class RegraftError(Exception):
     """The program refused its input or could not finish."""
+
+    job: str | None = None
+    """The ID of the cluster's job that this is about, if there is one."""
+
+
+class Answer(NamedTuple):
+    """What a command has printed."""
+
+    printed: str
+    errors: list[str]
+    """Its bad news. There is some just if its exit code was not 0."""
+
+    @property
+    def json(self) -> Json:
+        answer: Json = json.loads(self.printed)
+        return answer
 
 
 def program() -> Path:
@@ -45,22 +65,37 @@ def run(
     flags: Mapping[str, object],
     timeout: float | None = None,
     codes: Sequence[int] = _ANSWERED,
-    warned: Sequence[str] = (),
-) -> Json:
-    """Runs a command with `--json` and returns what it prints. Flags that are None are left out.
-    Its messages that begin with one of `warned` become warnings."""
-    answer: Json = json.loads(_call([command, "--json"], paths, flags, codes, timeout, warned))
-    return answer
+    muted: tuple[str, ...] = (),
+) -> Answer:
+    """Runs a command with `--json`. Flags that are None are left out. Each of its warnings becomes
+    a `RuntimeWarning`, unless it begins with one of `muted`."""
+    return _call([command, "--json"], paths, flags, codes, timeout, muted)
 
 
 def submit_job(paths: Sequence[StrPath], flags: Mapping[str, object]) -> str:
     """Submits a job, and returns its ID."""
-    return _call(["submit"], paths, flags, _ANSWERED, warned=WARNED).strip()
+    printed, errors = _call(["submit"], paths, flags, _ANSWERED)
+    job = printed.strip()
+    if errors:
+        raise failed("\n".join([f"job {job} did not take every input:", *errors]), job)
+    return job
 
 
 def delete_job(job: str, cluster: StrPath) -> None:
     """Deletes a job and its circuits from every node."""
     _call(["cluster", "delete"], [job], {"cluster": cluster}, (0,))
+
+
+def failed(cause: str, job: str | None) -> RegraftError:
+    """An error about that `job`."""
+    error = RegraftError(cause)
+    error.job = job
+    return error
+
+
+def warn(message: str) -> None:
+    """Warns at the line that called this package."""
+    warnings.warn(message, RuntimeWarning, stacklevel=_levels_to_the_caller())
 
 
 def _option(name: str, value: object) -> str:
@@ -74,8 +109,8 @@ def _call(
     flags: Mapping[str, object],
     codes: Sequence[int],
     timeout: float | None = None,
-    warned: Sequence[str] = (),
-) -> str:
+    muted: tuple[str, ...] = (),
+) -> Answer:
     """What a command prints, if it ends with one of `codes`."""
     given = {name: value for name, value in flags.items() if value is not None}
     options = [_option(name, value) for name, value in given.items() if value is not False]
@@ -86,6 +121,9 @@ def _call(
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             encoding="utf-8",
+            errors="replace",
+            # A level that was meant for nodes would hide warnings.
+            env={name: value for name, value in os.environ.items() if name != "REGRAFT_LOG"},
         )
     except OSError as error:
         raise RegraftError(f"cannot start the regraft program: {error}") from error
@@ -99,13 +137,18 @@ def _call(
             if isinstance(error, subprocess.TimeoutExpired):
                 raise TimeoutError(f"{command[0]} did not end in {timeout} s") from None
             raise
+    status = f"the program ended with status {process.returncode}"
     if process.returncode not in codes or (process.returncode and not printed):
+        named = _JOB.search(complaint)
         cause = complaint.strip().removeprefix("error: ")
-        raise RegraftError(cause or f"the program ended with status {process.returncode}")
-    for beginning in warned:
-        for message in re.findall(f"{beginning} .*", complaint):
-            warnings.warn(message, RuntimeWarning, stacklevel=_levels_to_the_caller())
-    return printed
+        raise failed(cause or status, named[1] if named else None)
+    errors = []
+    for message in _MESSAGE.finditer(complaint):
+        if message["error"] and process.returncode:
+            errors.append(message["text"])
+        elif not message["text"].startswith(muted):
+            warn((message["file"] or "") + message["text"])
+    return Answer(printed, errors or ([status] if process.returncode else []))
 
 
 def _levels_to_the_caller() -> int:

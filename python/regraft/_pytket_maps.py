@@ -24,7 +24,7 @@ from pytket.unit_id import Qubit
 
 from regraft._pytket_spares import Names, SpareEntries, stand_in
 
-_REGISTERS = ("node", "q", "ringNode")
+_REGISTERS = ("node", "ringNode")
 # The sort needs the first to come before the second.
 _LOW, _HIGH, _JOINED = "regraft_0", "regraft_1", "regraft_joined"
 _INDEX_BITS = 20

@@ -19,7 +19,7 @@ from qiskit.converters import circuit_to_dag
 
 from regraft._exchange import Exchange, PassOptions, Proved, has_map, proved_together
 from regraft._qiskit_builder import builder_for, rebuild
-from regraft._qiskit_lines import lines_of
+from regraft._qiskit_lines import effects, graph_of, lines_of, may_jump
 from regraft._qiskit_phase import add_phase
 from regraft._qiskit_splice import JUMPS, has_blocks
 from regraft._results import CircuitReport, Counts
@@ -112,22 +112,28 @@ class _Ancillas:
 
     def __init__(self, circuit: QuantumCircuit) -> None:
         self.measured, self.reused = set[int](), set[int]()
+        self.turned = set[int]()
+        """Those that may be read in another basis than Z."""
         self._walk(circuit, range(circuit.num_qubits), is_repeated=False)
 
     def _walk(self, circuit: QuantumCircuit, sites: Sequence[int], *, is_repeated: bool) -> None:
         places = dict(zip(circuit.qubits, sites, strict=True))
         for step in circuit.data:
-            on, verb = [places[it] for it in step.qubits], step.name.partition("_")[0]
+            on = [places[it] for it in step.qubits]
             if has_blocks(step):
                 for block in step.operation.blocks:
                     self._walk(block, on, is_repeated=is_repeated or step.name in _LOOPS)
-            elif verb == "reset" or (verb == "measure" and is_repeated):
-                self.measured.update(on if verb == "measure" else ())
-                self.reused.update(on)
-            elif verb == "measure":
-                self.measured.update(on)
-            elif step.is_standard_gate():
+                continue
+            if not step.is_directive() and step.name not in ("delay", "measure", *JUMPS):
                 self.reused.update(self.measured.intersection(on))
+            for effect in () if step.is_standard_gate() else effects(step.operation, step.qubits):
+                site = places[effect.qubit]
+                if not effect.is_reset:
+                    self.measured.add(site)
+                if effect.is_reset or is_repeated:
+                    self.reused.add(site)
+                if effect.is_inside:
+                    self.turned.add(site)
 
 
 class _Block:
@@ -157,25 +163,20 @@ class _Block:
     def may_gain(self) -> bool:
         """Gates could cross a jump that does not hold all its qubits."""
         circuit = self._circuit
-        narrow = (it for it in circuit.data if len(it.qubits) < circuit.num_qubits)
-        flows = (it.operation.blocks for it in narrow if has_blocks(it) and it.name not in _LOOPS)
-        inside = (step for blocks in flows for block in blocks for step in every_step(block))
-        jumps = (it for it in circuit.data if it.name in JUMPS)
+        others = (it for it in circuit.data if not it.is_standard_gate())
+        narrow = (it.operation for it in others if len(it.qubits) < circuit.num_qubits)
         gates = (len(it.qubits) - 1 for it in circuit.data if it.is_standard_gate() and it.qubits)
-        return (
-            sum(gates) > 1
-            and all(len(it.qubits) == circuit.num_qubits for it in jumps)
-            and not any(it.name in JUMPS for it in inside)
-        )
+        return sum(gates) > 1 and not any(map(may_jump, narrow))
 
     def send(self, options: PassOptions, ancillas: _Ancillas) -> str:
         """Its text."""
-        dag = circuit_to_dag(self._circuit, copy_operations=False)
+        dag, nodes = graph_of(self._circuit)
         exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
-        lines = [*lines_of(dag, dag.op_nodes(), exchange, self._parameters, None, ())]
+        lines = [*lines_of(dag, nodes, exchange, self._parameters, None, ())]
         for qubit, site in zip(dag.qubits, self._sites, strict=True):
-            lines += [exchange.measure(qubit, is_inside=False)] * (site in ancillas.measured)
-            lines += [exchange.reset(qubit, is_inside=False)] * (site in ancillas.reused)
+            is_inside = site in ancillas.turned
+            lines += [exchange.measure(qubit, is_inside=is_inside)] * (site in ancillas.measured)
+            lines += [exchange.reset(qubit, is_inside=is_inside)] * (site in ancillas.reused)
         self._sent = exchange, exchange.text(lines)
         return self._sent[1]
 
@@ -197,7 +198,7 @@ class _Block:
         if report.after.two_qubit >= report.before.two_qubit:
             return own
         exchange.revise(lambda step: next(new_flows) if has_blocks(step) else step)
-        builder = builder_for(circuit_to_dag(circuit.copy_empty_like()), [])
+        builder = builder_for(circuit, circuit_to_dag(circuit.copy_empty_like()))
         result = exchange.result(report, builder)
         if tally(result).written >= tally(own).written:
             return own

@@ -1,22 +1,24 @@
 """Makes Qiskit's circuits of what comes back from an `Exchange`."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
+from functools import partial
 
 from qiskit.circuit import CircuitInstruction, Gate, QuantumCircuit, Qubit
 from qiskit.circuit.library import get_standard_gate_name_mapping
-from qiskit.dagcircuit import DAGCircuit, DAGOpNode
+from qiskit.dagcircuit import DAGCircuit
 
 from regraft._exchange import Angle, Builder
 from regraft._qiskit_angles import angles
+from regraft._qiskit_check import FileCheck
 from regraft._qiskit_layout import blank_like
 
 _STANDARD = get_standard_gate_name_mapping()
 
 
 def builder_for(
-    dag: DAGCircuit, nodes: Sequence[DAGOpNode]
+    circuit: QuantumCircuit, dag: DAGCircuit
 ) -> Builder[Gate, CircuitInstruction, QuantumCircuit]:
-    """For the results of `dag`, which has these `nodes`."""
+    """For the results of `circuit`, whose graph is `dag`."""
     return Builder(
         angles,
         _make_gate,
@@ -24,12 +26,9 @@ def builder_for(
         move,
         lambda layout: blank_like(dag, layout).qubits,
         lambda instructions, layout: rebuild(blank_like(dag, layout), instructions),
-        lambda: steps_of(nodes),
+        lambda: circuit.data,
+        partial(FileCheck, circuit),
     )
-
-
-def steps_of(nodes: Iterable[DAGOpNode]) -> Iterable[CircuitInstruction]:
-    return (CircuitInstruction(node.op, node.qargs, node.cargs) for node in nodes)
 
 
 def move(step: CircuitInstruction, sites: dict[Qubit, Qubit]) -> CircuitInstruction:

@@ -69,10 +69,13 @@ class Fitter:
 
     def couples(self, pair: Sites) -> bool:
         """Whether a `cx` can be written on that pair, if only by a rotation with bounded angles."""
+        has_template = self._template("cx", self._basis(pair)) is not None
+        return has_template or self._quarter_turn(pair) is not None
+
+    def _quarter_turn(self, pair: Sites) -> Gate | None:
+        """A rotation by pi/2 that the target has on that pair."""
         quarters = (_STANDARD[name].base_class(pi / 2) for name in ROTATIONS)
-        return self._template("cx", self._basis(pair)) is not None or any(
-            self._runs(CircuitInstruction(gate), pair) for gate in quarters
-        )
+        return next((it for it in quarters if self._runs(CircuitInstruction(it), pair)), None)
 
     def _runs(self, step: CircuitInstruction, on: Sites) -> bool:
         if step.name in _UNLISTED or step.name == "global_phase":
@@ -100,6 +103,10 @@ class Fitter:
                 return template.assign_parameters(values)
             if step.name == "rz" and (body := _in_eighths(step.operation)) is not None:
                 return self.fitted(body, on)
+            if len(on) == 2 and (turn := self._quarter_turn(on) or self._quarter_turn(on[::-1])):
+                return self.fitted(
+                    _cx_by(turn) if step.name == "cx" else step.operation.definition, on
+                )
         raise OffTargetError(
             f"`{step.name}` on qubits {[*on]} cannot be written in the target's gates"
         )
@@ -174,6 +181,16 @@ def _in_eighths(rotation: Gate) -> QuantumCircuit | None:
     for name in ("", "t", "s", "s t", "z", "z t", "sdg", "tdg")[eighths % 8].split():
         body.append(_STANDARD[name], [0])
     return body
+
+
+def _cx_by(turn: Gate) -> QuantumCircuit:
+    """A `cx` that has this `rzz` or `rxx` by pi/2 as its only gate on two qubits."""
+    body = QuantumCircuit(2, global_phase=-pi / 4)
+    body.h(outer := 1 if turn.name == "rzz" else 0)
+    body.append(turn, [0, 1])
+    (body.rz if turn.name == "rzz" else body.rx)(-pi / 2, [0, 1])
+    body.h(outer)
+    return _checked(body, _STANDARD["cx"])
 
 
 def _filled(template: QuantumCircuit, values: dict[Parameter, Angle]) -> QuantumCircuit:

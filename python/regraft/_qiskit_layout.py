@@ -20,6 +20,29 @@ def blank_like(dag: DAGCircuit, layout: Layout | None) -> QuantumCircuit:
     return dag_to_circuit(blank)
 
 
+def is_applied(layout: QiskitLayout, dag: DAGCircuit) -> bool:
+    """Whether `dag` is on the physical qubits of `layout`, and no longer on its virtual ones. It
+    can be both only if its one register is all that was placed, whose name means all either way.
+    """
+    virtuals, width = layout.get_virtual_bits(), dag.num_qubits()
+    if not all(it in virtuals for it in dag.qubits):
+        return True
+    is_physical = [(it.name, len(it)) for it in dag.qregs.values()] == [("q", width)]
+    return is_physical and sorted(virtuals.values()) == [*range(width)]
+
+
+def is_surely_applied(properties: PropertySet, dag: DAGCircuit) -> bool:
+    """Whether the layout in `properties` is applied, even where the qubits of `dag` do not show it.
+    Qiskit's traces are that routing leaves a final layout, and that `ApplyLayout` notes the qubits'
+    indices anew, after the layout."""
+    virtuals, keys = properties["layout"].get_virtual_bits(), [*properties]
+    return (
+        not all(it in virtuals for it in dag.qubits)
+        or properties["final_layout"] is not None
+        or "original_qubit_indices" in keys[keys.index("layout") :]
+    ) and is_applied(properties["layout"], dag)
+
+
 def moved(layout: Layout | None, places: Sequence[int]) -> Layout:
     """The layout of a result after each of its qubits has gone to its entry in `places`."""
     initial, final = ((), ()) if layout is None else (layout.initial, layout.final)

@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
+from typing import NamedTuple
 
 from qiskit.circuit import (
     AnnotatedOperation,
@@ -10,9 +11,9 @@ from qiskit.circuit import (
     CircuitInstruction,
     ContinueLoopOp,
     ControlFlowOp,
+    Delay,
     Gate,
     IfElseOp,
-    Instruction,
     InverseModifier,
     Measure,
     Operation,
@@ -22,12 +23,14 @@ from qiskit.circuit import (
     Qubit,
     Reset,
 )
+from qiskit.converters import circuit_to_dag
 from qiskit.dagcircuit import DAGCircuit, DAGOpNode
 
 from regraft._exchange import Angle, Exchange
 from regraft._program import RegraftError
 from regraft._qiskit_angles import as_linear
 from regraft._qiskit_open import parts_of
+from regraft._qiskit_splice import JUMPS, has_blocks
 
 _SAME_NAME = (
     "id h x y z s sdg t tdg sx sxdg p r rx ry rz u u1 u2 u3 cx cy cz ch cs csdg csx cp crx cry crz "
@@ -40,6 +43,26 @@ _NAMES = {name: name for name in _SAME_NAME.split()} | {
     "rcccx": "rc3x",
 }
 _DIAGONAL = ("cz", "z", "s", "sdg", "t", "tdg")
+
+
+class Effect(NamedTuple):
+    """A measurement or a reset. One that `is_inside` a larger operation may be in any basis."""
+
+    is_reset: bool
+    qubit: Qubit
+    is_inside: bool
+
+
+def graph_of(circuit: QuantumCircuit) -> tuple[DAGCircuit, list[DAGOpNode]]:
+    """The graph of `circuit`, and its nodes in the circuit's order. They have the circuit's own
+    blocks: a graph sorts those by wire, and no wire holds a `store` behind a `break`."""
+    dag = circuit_to_dag(circuit, copy_operations=False)
+    nodes = dag.op_nodes()
+    if dag.control_flow_op_nodes():
+        for node, step in zip(nodes, circuit.data, strict=True):
+            if has_blocks(step):
+                node.op = step.operation
+    return dag, nodes
 
 
 def lines_of(
@@ -86,10 +109,13 @@ def lines_of(
                 case qubits:
                     yield gate + exchange.operands(qubits)
         else:
-            yield from _effects(exchange, node.op, node.qargs)
+            for is_reset, qubit, is_inside in effects(node.op, node.qargs):
+                yield (exchange.reset if is_reset else exchange.measure)(qubit, is_inside=is_inside)
             # The edges include the bits and variables that a condition reads.
             wires = [wire for _, _, wire in dag.edges(node)]
             operation, qubits = node.op, node.qargs
+            if may_jump(operation):
+                wires += (it for it in dag.wires if not isinstance(it, Qubit) and it not in wires)
             # A wide gate can take long to open, and shows no direction of the circuit's own.
             is_read = exchange.needs_all_gates or node.is_control_flow() or len(qubits) == 2
             pairs = _coupled(operation, qubits if is_read else ())
@@ -102,6 +128,16 @@ def lines_of(
                 yield exchange.keep(kept, wires, pairs, _acted_on(operation, qubits))
             if isinstance(operation, Reset):
                 yield exchange.known_zero(qubits[0])
+
+
+def may_jump(operation: Operation) -> bool:
+    """Whether what follows `operation` in its block may be skipped."""
+    if operation.name in JUMPS:
+        return True
+    is_open = operation.name not in ("for_loop", "while_loop")
+    blocks = operation.blocks if is_open and isinstance(operation, ControlFlowOp) else ()
+    steps = (it for block in blocks for it in block.data if not it.is_standard_gate())
+    return any(may_jump(it.operation) for it in steps)
 
 
 def _is_diagonal(operation: Operation) -> bool:
@@ -123,27 +159,25 @@ def _turned(
 
 
 def _acted_on(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Qubit]:
-    """The qubits on which `operation` has a gate."""
+    """The qubits on which `operation` has a gate, or something unknown that may be one."""
     if isinstance(operation, ControlFlowOp):
         for block in operation.blocks:
             outer = dict(zip(block.qubits, qubits, strict=True))
             for inner in block.data:
                 yield from _acted_on(inner.operation, [outer[it] for it in inner.qubits])
-    elif (
-        isinstance(operation, Gate) or not isinstance(operation, Instruction) or parts_of(operation)
-    ):
+    elif parts_of(operation) or not (_only_waits(operation) or any(effects(operation, qubits))):
         yield from qubits
 
 
-def _effects(
-    exchange: Exchange[CircuitInstruction],
-    operation: Operation,
-    qubits: Sequence[Qubit],
-    *,
-    is_inside: bool = False,
-) -> Iterator[str]:
-    """A line for each measurement and reset in `operation`. A device may have its own, such as
-    `measure_2`."""
+def _only_waits(operation: Operation) -> bool:
+    is_directive = getattr(operation, "_directive", False)
+    return is_directive or isinstance(operation, Delay | BreakLoopOp | ContinueLoopOp)
+
+
+def effects(
+    operation: Operation, qubits: Sequence[Qubit], *, is_inside: bool = False
+) -> Iterator[Effect]:
+    """Each measurement and reset in `operation`. A device may have its own, such as `measure_2`."""
     if isinstance(operation, Gate | BreakLoopOp | ContinueLoopOp):
         return
     if parts := parts_of(operation):
@@ -151,13 +185,13 @@ def _effects(
             outer = dict(zip(part.qubits, qubits, strict=True))
             for inner in part.data:
                 on = [outer[it] for it in inner.qubits]
-                yield from _effects(exchange, inner.operation, on, is_inside=True)
+                yield from effects(inner.operation, on, is_inside=True)
     elif operation.name.partition("_")[0] == "reset":
-        yield from (exchange.reset(qubit, is_inside=is_inside) for qubit in qubits)
+        yield from (Effect(True, qubit, is_inside) for qubit in qubits)
     elif operation.num_clbits:
         # One with no definition may measure in any basis.
         is_own = not isinstance(operation, Measure)
-        yield from (exchange.measure(qubit, is_inside=is_inside or is_own) for qubit in qubits)
+        yield from (Effect(False, qubit, is_inside or is_own) for qubit in qubits)
 
 
 def _coupled(operation: Operation, qubits: Sequence[Qubit]) -> Iterator[Sequence[Qubit]]:

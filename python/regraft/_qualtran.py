@@ -6,6 +6,7 @@ Qualtran promises that a qubit is 0 when it is allocated or freed. So a freed on
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache
+from itertools import count
 from typing import Any
 
 import cirq
@@ -15,6 +16,7 @@ from qualtran import (
     Adjoint,
     Bloq,
     CompositeBloq,
+    Controlled,
     DecomposeNotImplementedError,
     DecomposeTypeError,
     LeftDangle,
@@ -22,9 +24,10 @@ from qualtran import (
     RightDangle,
     Side,
 )
-from qualtran.bloqs.basic_gates import TwoBitCSwap
+from qualtran.bloqs.basic_gates import MeasureX, MeasureZ, TwoBitCSwap
 from qualtran.bloqs.bookkeeping import Allocate, Free
 from qualtran.bloqs.mcmt import And
+from qualtran.symbolics import is_symbolic
 
 from regraft._cirq_gates import spelling
 from regraft._program import RegraftError
@@ -77,19 +80,33 @@ class _Ancillas(cirq.QubitManager):
         return self.qalloc(n, dim)
 
     def qfree(self, qubits: Iterable[cirq.Qid]) -> None:
-        self._free += qubits
+        self._free.extend(qubits)
 
 
 class _Lowering:
-    def __init__(self) -> None:
+    """One that `is_unitary` measures nothing, so that it can be undone or controlled."""
+
+    def __init__(self, *, is_unitary: bool = False) -> None:
+        self._is_unitary, self._measurements = is_unitary, count()
         self.operations: list[cirq.Operation] = []
         self.ancillas = _Ancillas()
         self._parts, self._common_gate = cache(_parts), cache(_common_gate)
 
     def add(self, bloq: Bloq, registers: Registers) -> Registers:
         """Appends the operations of `bloq` on `registers`, and returns where its outputs are."""
+        try:
+            return self._add(bloq, registers)
+        except (ValueError, TypeError, LookupError, NotImplementedError) as error:
+            # That is how Qualtran says that a bloq is symbolic, ill-formed or unknown to Cirq.
+            raise RegraftError(f"{bloq} has no circuit: {error}") from error
+
+    def _add(self, bloq: Bloq, registers: Registers) -> Registers:
+        if isinstance(bloq, MeasureZ | MeasureX):
+            return self._add_measurement(bloq, registers)
         if isinstance(bloq, And):
             return self._add_and(bloq, registers)
+        if isinstance(bloq, Controlled) and not _is_on_fixed_qubits(bloq):
+            return self._add_controlled(bloq, registers)
         if (gate := self._common_gate(bloq)) is not None:
             self.operations.append(
                 gate.on(*(it for own in bloq.signature for it in registers[own.name].flat))
@@ -111,21 +128,75 @@ class _Lowering:
             made[step] = self.add(step.bloq, gathered(step.bloq.signature.lefts(), connections))
         return gathered(whole.signature.rights(), endings)
 
+    def _measured(self, qubit: cirq.Qid, verb: str) -> tuple[cirq.Operation, str]:
+        """A measurement, and its key. Cirq's results cannot count a key that repeats."""
+        key = f"{verb} {next(self._measurements)}"
+        return cirq.measure(qubit, key=key), key
+
+    def _add_measurement(self, bloq: MeasureZ | MeasureX, registers: Registers) -> Registers:
+        """The qubit goes on as the classical bit."""
+        (qubit,) = registers["q"]
+        turn = [cirq.H(qubit)] if isinstance(bloq, MeasureX) else []
+        self.operations += [*turn, self._measured(qubit, "measure")[0]]
+        return {"c": registers["q"]}
+
     def _add_and(self, bloq: And, registers: Registers) -> Registers:
+        if is_symbolic(bloq.cv1, bloq.cv2):
+            raise RegraftError(f"a control value of {bloq} is a symbol")
         controls = registers["ctrl"]
         first, second = controls.flat
         flips = [cirq.X(it) for it, on in ((first, bloq.cv1), (second, bloq.cv2)) if not on]
         if bloq.uncompute:
             (target,) = registers["target"]
-            key = f"and {target}"
-            fix = cirq.CZ(first, second).with_classical_controls(key)
-            measured = [cirq.H(target), cirq.measure(target, key=key), fix, cirq.reset(target)]
-            self.operations += [*flips, *measured, *flips]
+            if self._is_unitary:
+                undoing = [cirq.inverse(it) for it in _and(first, second, target)][::-1]
+            else:
+                measurement, key = self._measured(target, "and")
+                fix = cirq.CZ(first, second).with_classical_controls(key)
+                undoing = [cirq.H(target), measurement, fix, cirq.reset(target)]
+            self.operations += [*flips, *undoing, *flips]
             self.ancillas.qfree([target])
             return {"ctrl": controls}
         (target,) = self.ancillas.qalloc(1)
         self.operations += [*flips, *_and(first, second, target), *flips]
         return {"ctrl": controls, "target": np.array([target], dtype=object)}
+
+    def _add_controlled(self, bloq: Controlled, registers: Registers) -> Registers:
+        """Qualtran cannot decompose one that allocates or frees, as the `And` in any controlled
+        arithmetic does. Those qubits are 0 if the controls are off."""
+        outer = {name: registers[name] for name in bloq.ctrl_reg_names}
+        own = {name: it for name, it in registers.items() if name not in outer}
+        (values,) = bloq.ctrl_spec.to_cirq_cv().expand()
+        controls = [*zip((q for it in outer.values() for q in it.flat), values, strict=True)]
+        if isinstance(inner := bloq.subbloq, And):
+            controls += zip(own["ctrl"].flat, (inner.cv1, inner.cv2), strict=True)
+            target = self._add_wide_and(controls, own.get("target"))
+            return outer | {"ctrl": own["ctrl"]} | target
+        start, was_unitary, self._is_unitary = len(self.operations), self._is_unitary, True
+        outputs, self._is_unitary = self.add(inner, own), was_unitary
+        if any([*own[it].flat] != [*outputs[it].flat] for it in own.keys() & outputs.keys()):
+            raise RegraftError(f"{bloq} has no circuit, since {inner} renames its qubits")
+        qubits = [qubit for qubit, _ in controls]
+        flips = [cirq.X(qubit) for qubit, on in controls if not on]
+        controlled = [it.controlled_by(*qubits) for it in self.operations[start:]]
+        self.operations[start:] = [*flips, *controlled, *flips]
+        return outer | outputs
+
+    def _add_wide_and(
+        self, controls: list[tuple[cirq.Qid, int]], target: NDArray[Any] | None
+    ) -> Registers:
+        """Gives the `And` of qubits that must have these values, or undoes that in `target`."""
+        (first, one), (second, other), *rest = controls
+        bloq, pair = And(one, other), {"ctrl": np.array([[first], [second]], dtype=object)}
+        if not rest and target is not None:
+            self._add_and(bloq.adjoint(), pair | {"target": target})
+            return {}
+        made = {"target": self._add_and(bloq, pair)["target"]}
+        if not rest:
+            return made
+        result = self._add_wide_and([(made["target"][0], 1), *rest], target)
+        self._add_and(bloq.adjoint(), pair | made)
+        return result
 
     def _add_leaf(self, bloq: Bloq, registers: Registers) -> Registers:
         if isinstance(bloq, Allocate):
@@ -133,6 +204,8 @@ class _Lowering:
             return {register.name: _shaped(register, self.ancillas.qalloc(register.bitsize))}
         qubits = [qubit for register in registers.values() for qubit in register.flat]
         if isinstance(bloq, Free):
+            if bloq.dirty and self._is_unitary:
+                raise RegraftError("a bloq that frees a dirty qubit cannot be undone or controlled")
             self.ancillas.qfree(() if bloq.dirty else qubits)
             return {}
         if qubits and not [*bloq.signature.rights()]:
@@ -154,13 +227,16 @@ class _Lowering:
             state = None
         if state is None or isinstance(state, Adjoint):
             raise RegraftError(f"{bloq} has no circuit")
-        making = _Lowering()
+        making = _Lowering(is_unitary=True)
         outputs = making.add(state, {})
         made = (qubit for register in outputs.values() for qubit in register.flat)
-        places = dict(zip(made, qubits, strict=True))
+        places: dict[cirq.Qid, cirq.Qid] = dict(zip(made, qubits, strict=True))
+        # The state's own scratch qubits need some that are 0 here.
+        scratch = [it for it in making.ancillas.all if it not in places]
+        places.update(zip(scratch, self.ancillas.qalloc(len(scratch)), strict=True))
         undoing = (cirq.inverse(it) for it in reversed(making.operations))
         self.operations += (it.transform_qubits(places) for it in undoing)
-        self.ancillas.qfree(qubits)
+        self.ancillas.qfree(places.values())
 
 
 def _and(first: cirq.Qid, second: cirq.Qid, target: cirq.Qid) -> Iterator[cirq.Operation]:

@@ -57,8 +57,8 @@ class CircuitReport:
     """The name of the built-in rule library that it had, or the ID of another."""
     unchanged: str | None
     """Why the result is the input, if the best found was worse: `more_two_qubit_gates`,
-    `larger_or_deeper`, `too_deep`, `more_rotations` or `against_a_direction`. The Qiskit pass
-    adds `off_target`, and its plugin `less_likely_to_succeed`."""
+    `larger_or_deeper`, `too_deep`, `more_rotations`, `rounded_angle` or `against_a_direction`. The
+    Qiskit pass adds `off_target`, and its plugin `less_likely_to_succeed`."""
     coupling: str
     """The qubit pairs that the result was allowed: `all`, those of its `input`, or a `map`'s."""
     new_qubit_pairs: int

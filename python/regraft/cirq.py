@@ -3,12 +3,15 @@
 import math
 from collections.abc import Collection, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any, Unpack
 
 import cirq
 import sympy
 from numpy.typing import NDArray
 
+from regraft._api import listed_pairs
+from regraft._check import Kept, check_order, check_pairs
 from regraft._cirq_gates import DEFINITIONS, gate_named, spelling
 from regraft._exchange import Angle, Builder, Exchange, PassOptions, pass_options
 from regraft._program import RegraftError
@@ -19,6 +22,16 @@ from regraft._zeros import zero_on_wires
 __all__ = ["OptimizedBloq", "optimize", "optimize_bloq"]
 
 _DIAGONAL = (cirq.CZ, cirq.Z, cirq.S, cirq.S**-1, cirq.T, cirq.T**-1)
+# Every gate that a search may take or give is one of these.
+_GATES = (
+    cirq.EigenGate,
+    cirq.ControlledGate,
+    cirq.PhasedXPowGate,
+    cirq.PhasedXZGate,
+    cirq.CSwapGate,
+    cirq.IdentityGate,
+    cirq.MatrixGate,
+)
 
 
 def optimize(
@@ -81,8 +94,12 @@ def _optimize(
     options: PassOptions,
 ) -> tuple[cirq.Circuit, CircuitReport]:
     qubits = sorted(circuit.all_qubits())
+    options = _settled(options, circuit, qubits, pairs, clean)
     exchange: Exchange[cirq.Operation] = Exchange(
-        qubits, _settled(options, qubits, pairs, clean), in_half_turns=True, definitions=DEFINITIONS
+        qubits,
+        options,
+        in_half_turns=True,
+        definitions=DEFINITIONS,
     )
     phases: list[Angle] = []
     builder: Builder[cirq.Gate, cirq.Operation, list[cirq.Operation]] = Builder(
@@ -102,11 +119,25 @@ def _optimize(
     turns = total if total.free_symbols else math.remainder(float(total), 2)
     if turns != 0:
         result.append(cirq.global_phase_operation(1j ** (2 * turns)))
-    return _with_all_qubits(result, set(qubits)), report
+    whole = _with_all_qubits(result, set(qubits))
+    check_order(_no_gates(circuit), _no_gates(whole))
+    if allowed := listed_pairs(options.get("coupling")):
+        places = {qubit: place for place, qubit in enumerate(qubits)}
+        gates = (it for it in result if isinstance(it.gate, cirq.EigenGate))
+        check_pairs(([places[q] for q in it.qubits] for it in gates), {*map(frozenset, allowed)})
+    return whole, report
+
+
+def _no_gates(circuit: cirq.AbstractCircuit) -> Iterator[Kept]:
+    """Cirq lets two operations that only read a key change places."""
+    for it in circuit.all_operations():
+        if not isinstance(it.gate, _GATES):
+            yield it, [*it.qubits, *cirq.measurement_key_objs(it)]
 
 
 def _settled(
     given: PassOptions,
+    circuit: cirq.AbstractCircuit,
     qubits: Sequence[cirq.Qid],
     pairs: Iterable[Collection[cirq.Qid]] | None,
     clean: Iterable[cirq.Qid],
@@ -119,7 +150,15 @@ def _settled(
         if options.get("coupling") is not None:
             raise RegraftError("give either `pairs` or `coupling`")
         own = ([places[it] for it in pair] for pair in pairs if all(it in places for it in pair))
-        options["coupling"] = [way for a, b in own for way in ((a, b), (b, a))] or "input"
+        options["coupling"] = [way for a, b in own for way in ((a, b), (b, a))]
+        if not options["coupling"]:
+            # The program takes no empty map. A circuit that joins no qubits has that as its own.
+            for on in chain.from_iterable(map(_coupled, circuit.all_operations())):
+                names = ", ".join(map(str, on))
+                raise RegraftError(
+                    f"a gate joins {names}, and `pairs` joins none of the circuit's qubits"
+                )
+            options["coupling"] = "input"
     listed = zero_on_wires(options.get("zero"), range(len(qubits)), {})
     options["zero"] = [*filter(None, [listed]), *(places[it] for it in clean if it in places)]
     return pass_options(options)
@@ -151,7 +190,7 @@ def _lines(
             yield _keep(exchange, operation)
             continue
         if phase != 0:
-            phases.append(phase)
+            phases.append(math.remainder(phase, 2) if isinstance(phase, float) else phase)
         operands = exchange.operands(operation.qubits)
         yield from (head + operands for head in heads)
 

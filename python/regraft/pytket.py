@@ -2,12 +2,12 @@
 
 import math
 import warnings
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from fractions import Fraction
 from functools import cache, partial
 from itertools import chain, pairwise, starmap
-from typing import Unpack
+from typing import Any, Unpack
 
 from pytket.circuit import (  # type: ignore[attr-defined]
     BarrierOp,
@@ -21,6 +21,8 @@ from pytket.passes import BasePass, CustomPass
 from pytket.unit_id import Node, Qubit, UnitType
 
 from regraft import _pytket_graph
+from regraft._api import listed_pairs
+from regraft._check import Kept, check_order, check_pairs
 from regraft._exchange import (
     Angle,
     Builder,
@@ -103,24 +105,61 @@ def RegraftPass(**options: Unpack[PassOptions]) -> BasePass:
     """
     settled = pass_options(options)
     if settled.get("layout") != "free":
-        return CustomPass(lambda circuit: _optimize(circuit, settled)[0], label="regraft")
+        return CustomPass(lambda it: _named(it, settled, has_maps=False)[0], label="regraft")
 
-    def with_names(circuit: Circuit) -> tuple[Circuit, Names]:
-        result, layout = _optimize(circuit.copy(), settled)
-        names = _new_names(circuit, result, layout)
-        if can_rename(names):
-            return result, names
-        result, _ = _optimize(circuit, {**settled, "layout": "keep"})
-        return result, _new_names(circuit, result, None)
-
-    return renaming_pass(with_names)
+    return renaming_pass(lambda circuit: _named(circuit.copy(), settled, has_maps=True))
 
 
 def optimize(circuit: Circuit, **options: Unpack[PassOptions]) -> Circuit:
     """What `RegraftPass` makes of `circuit`, as a new circuit. That saves the copies and the
-    comparison that pytket makes around any custom pass, but fills no `CompilationUnit`'s maps."""
-    result, _ = _optimize(circuit, pass_options(options))
+    comparison that pytket makes around any custom pass, but fills no `CompilationUnit`'s maps. So
+    unless there is a map to place it on, each qubit starts where it did."""
+    result, _ = _named(circuit, pass_options(options), has_maps=False)
     return circuit.copy() if result is circuit else result
+
+
+def _named(circuit: Circuit, options: PassOptions, *, has_maps: bool) -> tuple[Circuit, Names]:
+    """The result, and where each qubit starts in it. A new start is for a circuit that is to be
+    placed on a map, or for one on nodes whose `CompilationUnit` can record it."""
+    result, layout = _optimize(circuit, options)
+    names = _new_names(circuit, result, layout)
+    is_on_nodes = all(qubit.reg_name in _DEVICE_REGISTERS for qubit in names)
+    may_move = has_map(options) or (has_maps and is_on_nodes and can_rename(names))
+    if not may_move and any(old != new for old, new in names.items()):
+        result, layout = _optimize(circuit, {**options, "layout": "keep"})
+        names = _new_names(circuit, result, layout)
+    if result is not circuit:
+        _check(circuit, result, names if layout is None else None, options)
+    return result, names
+
+
+def _check(circuit: Circuit, result: Circuit, names: Names | None, options: PassOptions) -> None:
+    """Compares what is no gate: on each bit, and on each qubit if those keep their new `names`
+    throughout. It leaves out a circuit that pytket would take too long to list."""
+    if (old := _commands(circuit, _GRAPH_STEPS)) is None:
+        return
+    if (new := _commands(result, _GRAPH_STEPS)) is None:
+        return
+
+    def no_gates(commands: list[_Command], renamed: Mapping[Any, UnitID]) -> Iterator[Kept]:
+        for op, units, group in commands:
+            if group is not None or not (op.type in _NAMES or op.type == OpType.CnZ):
+                on = [
+                    renamed.get(it, it)
+                    for it in units
+                    if names is not None or it.type != UnitType.qubit
+                ]
+                # Two operations that only read a bit may change places.
+                is_writer = op.type == OpType.Measure
+                yield (
+                    (op.type, group, on),
+                    [it for it in on if is_writer or it.type == UnitType.qubit],
+                )
+
+    check_order(no_gates(old, names or {}), no_gates(new, {}))
+    if options.get("layout") == "free" and (pairs := listed_pairs(options.get("coupling"))):
+        gates = ([it.index[0] for it in units] for op, units, _ in new if op.type in _NAMES)
+        check_pairs(gates, {*map(frozenset, pairs)})
 
 
 def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Names:
@@ -131,15 +170,20 @@ def _new_names(circuit: Circuit, result: Circuit, layout: Layout | None) -> Name
 
 
 def _optimize(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | None]:
-    """With a free layout on a map, each node has its site's number, even if no qubit has moved."""
+    """With a free layout on a map, each qubit is the node of its site, even if none has moved."""
     result, layout = _search(circuit, options)
     if layout is None and options.get("layout") == "free" and has_map(options):
-        names = {qubit: Node(site) for site, qubit in enumerate(result.qubits)}
-        is_on_nodes = all(qubit.reg_name == "node" for qubit in names)
-        if is_on_nodes and any(old != new for old, new in names.items()):
+        names = dict(zip(result.qubits, _nodes(circuit, result.n_qubits), strict=True))
+        if any(old != new for old, new in names.items()):
             result = result.copy()
             result.rename_units(names)  # type: ignore[arg-type]
     return result, layout
+
+
+def _nodes(circuit: Circuit, count: int) -> list[Qubit]:
+    """The first sites of a map. They are those of a `RingArch` if `circuit` is on one."""
+    is_on_a_ring = {qubit.reg_name for qubit in circuit.qubits} == {"ringNode"}
+    return [Node("ringNode" if is_on_a_ring else "node", site) for site in range(count)]
 
 
 def _wires(circuit: Circuit, options: PassOptions) -> list[Qubit]:
@@ -185,7 +229,7 @@ def _search(circuit: Circuit, options: PassOptions) -> tuple[Circuit, Layout | N
     def sites(layout: Layout | None) -> list[Qubit]:
         if layout is None or not exchange.has_map:
             return circuit.qubits
-        return [Node(site) for site in range(len(layout.initial))]
+        return _nodes(circuit, len(layout.initial))
 
     def rebuild(commands: Iterable[_Command], layout: Layout | None) -> Circuit:
         return _rebuild(circuit, commands, sites(layout), layout)
@@ -334,7 +378,6 @@ def _lines_of_graph(
 ) -> Iterator[str]:
     units: list[UnitID] = [*circuit.qubits, *circuit.bits]
 
-    @cache
     def lines(description: str, wires: tuple[int, ...]) -> str:
         on = [units[wire] for wire in wires]
         return "".join(
@@ -344,7 +387,8 @@ def _lines_of_graph(
             for op in meanings[description]
         )
 
-    yield from starmap(lines, _pytket_graph.walk(circuit))
+    once = lines if exchange.needs_every_use else cache(lines)
+    yield from starmap(once, _pytket_graph.walk(circuit))
 
 
 def _head(exchange: Exchange[_Command], kind: OpType, *angles: Angle) -> str:

@@ -1,7 +1,7 @@
 """A transpiler pass for Qiskit."""
 
 import warnings
-from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
@@ -14,9 +14,10 @@ from qiskit.circuit import (
     Qubit,
 )
 from qiskit.converters import circuit_to_dag, dag_to_circuit
-from qiskit.dagcircuit import DAGCircuit, DAGOpNode
+from qiskit.dagcircuit import DAGCircuit
 from qiskit.passmanager import PassManagerState
 from qiskit.transpiler import (
+    Layout,
     PassManager,
     PassManagerConfig,
     PropertySet,
@@ -30,14 +31,22 @@ from qiskit.transpiler.preset_passmanagers.plugin import (
 )
 
 from regraft._api import CircuitsFailedError, listed_pairs
-from regraft._exchange import Exchange, PassOptions, has_map, names_a_library, pass_options
+from regraft._exchange import (
+    Exchange,
+    PassOptions,
+    collector_paused,
+    has_map,
+    names_a_library,
+    pass_options,
+)
 from regraft._program import RegraftError
 from regraft._qiskit_blocks import tally, with_optimized_blocks
-from regraft._qiskit_builder import builder_for, move, rebuild, steps_of
+from regraft._qiskit_builder import builder_for, move, rebuild
+from regraft._qiskit_check import check_record, check_result
 from regraft._qiskit_errors import onto_better_qubits, success, with_errors
 from regraft._qiskit_fit import Fitter, OffTargetError
-from regraft._qiskit_layout import blank_like, moved, record
-from regraft._qiskit_lines import lines_of
+from regraft._qiskit_layout import blank_like, is_applied, is_surely_applied, moved, record
+from regraft._qiskit_lines import graph_of, lines_of
 from regraft._qiskit_open import opened
 from regraft._qiskit_phase import add_phase
 from regraft._qiskit_stage import is_on_device, objection, own_stage
@@ -95,10 +104,8 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         if circuit.layout is not None:
             circuit.layout.write_into_property_set(properties)
         self.property_set = properties
-        # A new graph lists its nodes as the circuit did. Turning it back would sort them by qubit.
-        dag = circuit_to_dag(circuit)
         earlier = properties["layout"]
-        result = self._optimize(dag, dag.op_nodes(), properties, is_alone=True)
+        result = self._optimize(circuit.copy(), properties, is_alone=True)
         if property_set is not None:
             for key in _LAYOUT_KEYS:
                 property_set.pop(key, None)
@@ -124,45 +131,56 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         return dag, state
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
-        result = self._optimize(dag, dag.topological_op_nodes(), self.property_set)
+        result = self._optimize(dag_to_circuit(dag, copy_operations=False), self.property_set)
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
     def _optimize(
         self,
-        dag: DAGCircuit,
-        nodes: Iterable[DAGOpNode],
+        circuit: QuantumCircuit,
         properties: PropertySet,
         *,
         is_alone: bool = False,
     ) -> QuantumCircuit | None:
-        """The result for `dag`, whose `nodes` are in a causal order. There is none if `dag` is best
-        left as it is."""
-        options, nodes = self._options.copy(), list(nodes)
+        """The result for `circuit`. There is none if that is best left as it is."""
+        options, dag = self._options.copy(), circuit_to_dag(circuit.copy_empty_like())
+        placed = properties["layout"]
+        if placed is not None and not is_alone:
+            if options.get("layout") == "free" and not is_surely_applied(properties, dag):
+                raise RegraftError(
+                    "an earlier pass has chosen a layout that is not applied yet; run a pass with "
+                    "a free layout after `ApplyLayout`"
+                )
+            placed = placed if is_applied(placed, dag) else None
         if zero := options.get("zero"):
             options["zero"] = zero_on_wires(
                 zero,
                 range(dag.num_qubits()),
-                _registers(dag, properties),
-                takes_numbers=is_alone or properties["layout"] is None,
+                _registers(dag, placed),
+                takes_numbers=is_alone or placed is None,
             )
+        given = circuit if self._target is None else opened(circuit, self._target)
         if self._target is None:
             is_routed = properties["layout"] is not None
             if is_routed and options.get("coupling") in (None, "auto"):
                 options["coupling"] = "input"
-            result, report = _optimized(dag, nodes, options)
+            result, report = _optimized(circuit, options)
         else:
-            circuit = rebuild(blank_like(dag, None), steps_of(nodes))
-            result, report = _for_target(circuit, self._target, options)
+            result, report = _for_target(given, self._target, options)
             if options.get("layout") == "free" and "coupling" not in options:
                 result, report = _with_lower_error(result, self._target, report)
-        if dag.control_flow_op_nodes():
-            given = rebuild(blank_like(dag, None), steps_of(nodes))
-            result, report = _in_blocks((given, result, report), self._target, options)
+        if circuit.has_control_flow_op():
+            result, report = _in_blocks((circuit, result, report), self._target, options)
         if self._target is not None:
             report = replace(report, estimated_success=success(self._target, result))
         properties["regraft"] = report
-        if result is not None and report.layout is not None:
+        if result is None:
+            return None
+        with collector_paused():
+            check_result(given, result, report.layout, _allowed(options), self._target)
+        if report.layout is not None:
+            earlier = PropertySet(properties)
             record(report.layout, dag, result.qubits, properties)
+            check_record(given, result, report.layout, (earlier, properties))
         return result
 
 
@@ -189,19 +207,20 @@ class _Stage(RegraftPass):
         if self._theirs is not None:
             theirs = self._theirs.run(circuit)
             if is_on_device(theirs, self._target, self._options):
-                ours = self._no_worse(circuit, ours, theirs)
+                ours = self._no_worse(circuit, ours, theirs, self._theirs)
         self.property_set.update(ours.properties)
         return circuit_to_dag(ours.circuit, copy_operations=False)
 
     def _no_worse(
-        self, circuit: QuantumCircuit, ours: _Outcome, theirs: QuantumCircuit
+        self, circuit: QuantumCircuit, ours: _Outcome, theirs: QuantumCircuit, stage: PassManager
     ) -> _Outcome:
-        """Takes two results for `circuit`. If `ours` is worse, it starts again from `theirs`."""
+        """Takes two results for `circuit`. If `ours` is worse, it starts again from `theirs`,
+        which is that of `stage`."""
         report = ours.properties["regraft"]
         bar = self._placed(theirs, report)
         if not self._is_worse(ours.circuit, bar.circuit):
             return ours
-        if cause := objection(circuit, report):
+        if cause := objection(circuit, report, stage):
             if _has_more(ours.circuit, theirs):
                 message = f"Qiskit's own stage leaves fewer two-qubit gates, but {cause}"
                 warnings.warn(message, RuntimeWarning, stacklevel=1)
@@ -221,8 +240,8 @@ class _Stage(RegraftPass):
         return self._placed(theirs, replace(report, after=report.before, unchanged=why))
 
     def _searched(self, circuit: QuantumCircuit, search: RegraftPass | None = None) -> _Outcome:
-        dag, properties = circuit_to_dag(circuit), PropertySet(self.property_set)
-        result = (search or self)._optimize(dag, dag.op_nodes(), properties)
+        properties = PropertySet(self.property_set)
+        result = (search or self)._optimize(circuit, properties)
         result = circuit if result is None else result
         if self._target is not None and library(self._target) is None:
             result = PassManager([Optimize1qGatesDecomposition(target=self._target)]).run(result)
@@ -279,27 +298,34 @@ class RegraftPlugin(PassManagerStagePlugin):  # type: ignore[misc]
         return PassManager([_Stage(theirs, config.target, **options)])
 
 
-def _registers(dag: DAGCircuit, properties: PropertySet) -> dict[str, list[int]]:
+def _allowed(options: PassOptions) -> set[tuple[int, int]] | None:
+    """The pairs of a map, none for the circuit's own, or `None` if any may be allowed."""
+    if has_map(options):
+        return listed_pairs(options["coupling"]) or None
+    is_own = options.get("coupling") == "input" and options.get("layout") != "free"
+    return set() if is_own else None
+
+
+def _registers(dag: DAGCircuit, layout: Layout | None) -> dict[str, list[int]]:
     """Where the qubits of each register start. With a layout, those are the registers that were
     placed: the one of a device's qubits may have the name of one of them."""
-    if (layout := properties["layout"]) is None:
+    if layout is None:
         return {name: [dag.find_bit(it).index for it in bits] for name, bits in dag.qregs.items()}
     return {bits.name: [layout[it] for it in bits] for bits in layout.get_registers()}
 
 
 def _optimized(
-    dag: DAGCircuit,
-    nodes: Iterable[DAGOpNode],
+    circuit: QuantumCircuit,
     options: PassOptions,
     aside: Container[Qubit] = (),
     *,
     has_target: bool = False,
 ) -> tuple[QuantumCircuit | None, CircuitReport]:
-    """What the program makes of `dag`. There is no result if it is best left as it is."""
+    """What the program makes of `circuit`. There is no result if it is best left as it is."""
+    dag, nodes = graph_of(circuit)
     exchange: Exchange[CircuitInstruction] = Exchange(dag.qubits, options)
     parameters: set[ParameterExpression] = set()
-    nodes = list(nodes)
-    builder = builder_for(dag, nodes)
+    builder = builder_for(circuit, dag)
     directions = listed_pairs(options.get("coupling")) if has_target else None
     lines = lines_of(dag, nodes, exchange, parameters, directions, aside)
     result, phase, report = exchange.run(lines, builder, is_turned_later=has_target)
@@ -338,16 +364,15 @@ def _in_blocks(
 def _for_target(
     circuit: QuantumCircuit, target: Target, given: PassOptions
 ) -> tuple[QuantumCircuit, CircuitReport]:
-    """The better of what the program makes of `circuit` and the circuit itself, as `target` runs
-    them. The report's layout is the result's."""
-    circuit, fitter = opened(circuit, target), Fitter(target, listed_pairs(given.get("coupling")))
+    """The better of what the program makes of an `opened` circuit and the circuit itself, as
+    `target` runs them. The report's layout is the result's."""
+    fitter = Fitter(target, listed_pairs(given.get("coupling")))
     check_fit(target, circuit, is_free=given.get("layout") == "free")
-    dag = circuit_to_dag(circuit, copy_operations=False)
     best, report, errors = None, None, list[RegraftError]()
     for options, aside, places in attempts(target, circuit, given):
         try:
             weighed = options if places or "coupling" in given else _weighed(options, target)
-            result, report = _optimized(dag, dag.op_nodes(), weighed, aside, has_target=True)
+            result, report = _optimized(circuit, weighed, aside, has_target=True)
             result, report = _moved_to(places, circuit if result is None else result, report)
             result, report = _moved_to(off_dead_qubits(target, result), result, report)
             best = fitter.fitted(result)

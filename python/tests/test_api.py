@@ -60,7 +60,8 @@ def test_a_submitted_job_is_awaited_fetched_and_carried(chain: Path, cluster: Pa
     bad.write_text(HEADER + "mystery q[0];\n")
     job = regraft.submit([chain, bad], cluster, time=5, coupling="all", name="-n", priority=-1)
     job = pickle.loads(pickle.dumps(job))
-    status = job.wait()
+    with pytest.warns(RuntimeWarning, match=f"job {job.id}: .*mystery"):
+        status = job.wait()
     assert (status.state, status.name, status.priority) == ("finished", "-n", -1)
     assert {each.name: each.state for each in status.circuits} == {
         chain.name: "final",
@@ -68,6 +69,7 @@ def test_a_submitted_job_is_awaited_fetched_and_carried(chain: Path, cluster: Pa
     }
     with pytest.raises(regraft.CircuitsFailedError, match=r"bad\.qasm.*4.*mystery") as caught:
         job.fetch(chain.parent / "out", force=True)
+    assert caught.value.job == job.id
     (result,) = caught.value.report.circuits
     assert regraft.verify(chain, result.output, result.proof).after.two_qubit == 2
 
@@ -78,6 +80,17 @@ def test_a_submitted_job_is_awaited_fetched_and_carried(chain: Path, cluster: Pa
     assert [each.id for each in regraft.jobs(cluster)] == [later.id]
     with pytest.raises(regraft.RegraftError, match="deleted"):
         job.status()
+
+
+def test_a_submission_that_loses_an_input_raises_with_its_job(chain: Path, cluster: Path) -> None:
+    regraft.submit(chain, cluster, id="night", time=2).wait()
+    chain.write_text(CHAIN.replace("cx", "cz"))
+    with pytest.raises(regraft.RegraftError, match=r"(?s)night.*another input") as caught:
+        regraft.submit(chain, cluster, id="night", time=2)
+    assert pickle.loads(pickle.dumps(caught.value)).job == "night"
+    with pytest.raises(regraft.RegraftError, match=r"absent\.qasm") as caught:
+        regraft.submit([chain, chain.with_name("absent.qasm")], cluster, time=2)
+    assert (caught.value.job, len(regraft.jobs(cluster))) == (None, 1)
 
 
 def test_a_wait_that_times_out_leaves_the_job_to_be_stopped(cluster: Path) -> None:

@@ -162,6 +162,16 @@ def test_a_bloq_acts_on_a_superposition_as_it_does_classically(name: str) -> Non
         assert abs(np.vdot(run.final_state_vector, end)) == pytest.approx(np.linalg.norm(end))
 
 
+@pytest.mark.parametrize("pairs", [[], [(A, B), (B, C)]])
+def test_pairs_that_all_miss_the_circuit_allow_no_gate(pairs: list[tuple[cirq.Qid, ...]]) -> None:
+    inside = cirq.CircuitOperation(cirq.FrozenCircuit(cirq.CZ(A, C)))
+    for gate in (cirq.CZ(A, C), inside):
+        with pytest.raises(RegraftError, match=r"joins q\(0\), q\(2\)"):
+            optimize(cirq.Circuit(gate), pairs=pairs, **QUICK)
+    apart = cirq.Circuit(cirq.H(A), cirq.H(C), cirq.measure(A, C))
+    assert optimize(apart, pairs=pairs, **QUICK) == apart
+
+
 def test_a_bloqs_ancillas_are_known_to_be_0_and_used_again() -> None:
     bloq = CModMulK(QUInt(4), 7, 13)
     result = optimize_bloq(bloq, **QUICK)

@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, nullcontext
+from math import pi
 from typing import Any
 
 import pytest
 from devices import assert_runs_alike, both, device, gates_of, reloaded
 from qiskit import QuantumCircuit
-from qiskit.circuit import Parameter
+from qiskit.circuit import Instruction, Parameter
 from qiskit.quantum_info import Operator
 from qiskit.transpiler import PassManager, PassManagerConfig
 
@@ -101,6 +102,53 @@ def test_a_timed_box_and_a_round_of_syndrome_extraction_stay() -> None:
     assert tally(optimized(circuit, syndromes="free")).written == 5
 
 
+@pytest.mark.parametrize("way", ["wrapped", "turned", "initialize", "own"])
+def test_a_round_in_a_block_stays_however_it_is_read_out(way: str) -> None:
+    checks = ((3, 4, 5, 6), (1, 2, 5, 6), (0, 2, 4, 6))
+    readout, circuit = QuantumCircuit(1, 1), QuantumCircuit(10, 3)
+    if way == "turned":
+        readout.h(0)
+    readout.measure(0, 0)
+    readout.reset(0)
+    for _ in range(2):
+        with circuit.box():
+            for ancilla, check in enumerate(checks, 7):
+                if way == "turned":
+                    circuit.h(ancilla)
+                    circuit.cx(ancilla, check)
+                else:
+                    circuit.cx(check, ancilla)
+        for bit, ancilla in enumerate(range(7, 10)):
+            if way == "own":
+                circuit.append(Instruction("read", 1, 1, []), [ancilla], [bit])
+            else:
+                circuit.append(readout.to_instruction(), [ancilla], [bit])
+            if way in ("initialize", "own"):
+                circuit.initialize(0, ancilla)
+    run = RegraftPass(coupling="all", tries=100_000, threads=1)
+    assert tally(run(circuit)).written == run.property_set["regraft"].syndrome_gates == 24
+
+
+@pytest.mark.parametrize("has_target", [False, True])
+@pytest.mark.parametrize("has_gain", [False, True])
+@pytest.mark.parametrize("jump", ["break_loop", "continue_loop"])
+def test_a_store_stays_on_its_side_of_a_jump(jump: str, has_gain: bool, has_target: bool) -> None:
+    circuit = QuantumCircuit(3, 1)
+    early, late = (circuit.add_var(name, False) for name in ("early", "late"))
+    with circuit.for_loop(range(3)):
+        circuit.store(early, True)
+        if has_gain:
+            add_four_that_are_two(circuit)
+        circuit.measure(0, 0)
+        with circuit.if_test((0, 1)):
+            getattr(circuit, jump)()
+        circuit.store(late, True)
+    (block,) = blocks_of(optimized(circuit, target=LINE if has_target else None, syndromes="free"))
+    steps = [it.operation for it in block.data if it.name in ("store", "if_else")]
+    assert [getattr(it, "lvalue", None) for it in steps] == [early, None, late]
+    assert tally(block).written == 2 * has_gain
+
+
 def stages(monkeypatch: pytest.MonkeyPatch) -> tuple[PassManager, PassManager]:
     """The plugin, and the stage that it replaces."""
     monkeypatch.setattr(_exchange, "PASS_SECONDS", 1.0)
@@ -127,6 +175,26 @@ def test_the_plugin_is_no_worse_than_the_stage_that_it_replaces(
     ours, theirs = (it.run(circuit) for it in stages(monkeypatch))
     assert tally(ours).written <= tally(theirs).written < tally(optimized(circuit)).written
     assert_runs_alike(ours, circuit, LINE)
+
+
+@pytest.mark.parametrize("rest", [8e-6, 1.2e-4])
+@pytest.mark.parametrize("parts", [(0.3, -0.3), (0.3, 0.4, -0.7), (pi / 4, -pi / 4)])
+def test_the_plugin_rounds_no_sum_of_angles_away(
+    parts: tuple[float, ...], rest: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    circuit = QuantumCircuit(3)
+    add_six_that_are_three(circuit)
+    circuit.barrier()
+    for part in parts[:-1]:
+        circuit.rz(part, 1)
+        circuit.cz(1, [0, 2])
+        circuit.sx([0, 2])
+    circuit.rz(parts[-1] + rest, 1)
+    ours, theirs = stages(monkeypatch)
+    with pytest.warns(RuntimeWarning, match="rounds its angles"):
+        results = [ours.run(circuit), theirs.run(circuit)]
+    errors = [abs((Operator.from_circuit(it) - Operator(circuit)).data).max() for it in results]
+    assert errors[0] < 1e-9 < errors[1]
 
 
 def test_the_plugin_rounds_no_angle_away_and_says_what_that_costs(

@@ -358,3 +358,24 @@ def test_a_gate_that_the_target_has_at_one_angle_gets_no_other() -> None:
     result = RegraftPass(target, rules="auto", layout="free", tries=5000)(triangle())
     assert_runs_alike(result, triangle(), target)
     assert {step.params[0] for step in result.data if step.name == "rx"} == {pi / 2}
+
+
+@pytest.mark.parametrize("name", ["rzz", "rxx"])
+@pytest.mark.parametrize("pair", [(0, 1), (1, 0)])
+def test_a_block_is_written_in_a_rotation_whose_angles_are_bounded(
+    name: str, pair: tuple[int, int]
+) -> None:
+    target = device(2, rx=first(2))
+    rotation = library.get_standard_gate_name_mapping()[name]
+    target.add_instruction(rotation, {(0, 1): None}, angle_bounds=[(0, pi / 2)])
+    circuit = QuantumCircuit(2, 1)
+    for gate in (
+        library.CXGate(),
+        library.ECRGate(),
+        library.RZZGate(-2.0),
+        library.CPhaseGate(Parameter("a")),
+    ):
+        with circuit.if_test((0, 1)):
+            circuit.append(gate, pair)
+    result = RegraftPass(target, rules=f"rz-rx-{name}", tries=1000, threads=1)(circuit)
+    assert_runs_alike(result, circuit, target)

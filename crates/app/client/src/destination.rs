@@ -77,7 +77,7 @@ pub(crate) struct Destination {
     pub proof: PathBuf,
     pub original: Arc<Original>,
     /// Whether to replace whatever is there.
-    force: bool,
+    force: AtomicBool,
     examination: Mutex<Option<Arc<Examination>>>,
     bridge: Mutex<Option<Bridge>>,
     /// The cost of the cheapest result of another run that has been replaced.
@@ -103,7 +103,7 @@ impl Destination {
             circuit: resources.out.path().join(name),
             proof: resources.out.path().join(format!("{stem}.proof")),
             original: original.into(),
-            force: resources.force,
+            force: resources.force.into(),
             examination: Mutex::default(),
             bridge: Mutex::default(),
             replaced: Mutex::default(),
@@ -122,7 +122,7 @@ impl Destination {
 
     /// Whether there is an earlier pair to look into. An empty file holds nothing to lose.
     pub fn holds_pair(&self) -> anyhow::Result<bool> {
-        if self.force {
+        if self.force.load(Relaxed) {
             return Ok(false);
         }
         // In this order, because another client writes the proof first.
@@ -193,6 +193,13 @@ impl Destination {
     /// Goes by `verdict` for as long as the files stay as they were.
     pub fn recall(&self, verdict: Option<Verdict>) {
         *self.examination.lock() = verdict.map(|it| it.0);
+    }
+
+    /// Lets a cheaper result stay in spite of `--force`.
+    pub fn spare_cheaper(&self) {
+        if self.force.swap(false, Relaxed) {
+            self.recall(None);
+        }
     }
 
     fn lock(&self) -> anyhow::Result<Lock> {

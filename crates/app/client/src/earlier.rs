@@ -298,8 +298,9 @@ fn objection(
         }
         None => input.held.are_kept_in(&result.circuit, &input.sliced()),
     };
-    let reason = if !original.allows_depth(|| counts.two_qubit_depth) && !original.yields_to(layout)
-    {
+    let is_shallow = original.allows_depth(|| counts.two_qubit_depth)
+        && (layout.is_some() || original.allows_run_of(&result.circuit));
+    let reason = if !is_shallow && !original.yields_to(layout) {
         "is deeper than --max-depth allows"
     } else if is_unlowered && layout.is_some() && !is_own_route {
         "is cheaper, but has the input's own gates on another route"

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
+use futures_util::stream;
 use regraft_files as files;
 use regraft_job::BYTES_PER_GATE;
 use regraft_owner::Recipe;
@@ -23,6 +24,7 @@ use self::compressed::{MAX_TEXT_BYTES, is_compressed};
 pub use self::listing::files_under;
 use self::pipe::Pipe;
 use crate::manifest::{Manifests, Overrides};
+use crate::remote::GateCount;
 
 /// One OpenQASM file.
 #[derive(Clone)]
@@ -192,6 +194,26 @@ impl InputFile {
             };
             self.gates = bytes.with_context(|| self.unreadable())? / BYTES_PER_GATE;
         }
+        Ok(self)
+    }
+
+    /// Itself, with its gates [counted](GateCount::of_long) if its text is too long to go by.
+    pub async fn counted(mut self) -> anyhow::Result<Self> {
+        const PART_BYTES: u64 = 1 << 20;
+
+        let file = self.clone();
+        let next = move |reader: Option<Box<dyn Read + Send>>| {
+            let file = file.clone();
+            let read = move || {
+                let (mut reader, mut part) = (reader.map_or_else(|| file.open(), Ok)?, Vec::new());
+                reader.by_ref().take(PART_BYTES).read_to_end(&mut part)?;
+                anyhow::Ok((!part.is_empty()).then_some((part, Some(reader))))
+            };
+            async { spawn_blocking(read).await? }
+        };
+        let counted = GateCount::of_long(self.gates, stream::try_unfold(None, next)).await;
+        // Reading it tells what is wrong.
+        self.gates = counted.unwrap_or(self.gates);
         Ok(self)
     }
 

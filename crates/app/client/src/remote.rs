@@ -22,6 +22,7 @@ mod groups;
 mod inquest;
 mod optimize;
 mod report;
+mod shown;
 mod status;
 mod submit;
 mod survey;

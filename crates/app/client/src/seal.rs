@@ -23,6 +23,9 @@ const ATTRIBUTE: &str = "user.regraft.result.1";
 /// other numbers, as that of an earlier release has, is verified again.
 const VOUCHER: &str = "user.regraft.checked.1";
 
+/// Rises whenever a pair that was vouched for may no longer pass.
+const CHECKS: u8 = 1;
+
 type Numbers = ([i64; 2], NonClifford, ([u64; 3], Option<u64>), [u64; 4]);
 
 /// The BLAKE3 hash of a file.
@@ -64,6 +67,7 @@ pub(crate) fn check(proof: &Path, circuit: &Path) -> Seal {
 /// The hash of all that a pair's verdict rests on, and of `figures`.
 fn case(original: &Original, [circuit, proof]: [&Path; 2], figures: &[u8]) -> io::Result<[u8; 32]> {
     let mut case = Vec::from(env!("CARGO_PKG_VERSION"));
+    case.push(CHECKS);
     case.extend(original.root_id().0);
     case.extend(hash(circuit)?.as_bytes());
     case.extend(hash(proof)?.as_bytes());

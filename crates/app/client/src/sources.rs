@@ -42,6 +42,7 @@ pub(crate) struct Sources {
     pub proofs: Arc<[Source]>,
     /// What a mark would call each of those.
     entries: Vec<Entry>,
+    unlisted: listing::Unlisted,
     /// Whether a proof of the same input in the output folder is a source.
     pub resumes: bool,
     /// For so many circuits at once.
@@ -73,8 +74,9 @@ impl Sources {
         resources: Arc<Resources>,
     ) -> Self {
         let folder = options.from.as_deref().filter(|_| marks.is_begun);
+        let (headroom, mut unlisted) = (&resources.headroom, listing::Unlisted::new());
         let list = |folder: &Path| {
-            let listed = listing::of((folder, &marks.of_from), inputs, &resources.headroom);
+            let listed = listing::of((folder, &marks.of_from), inputs, headroom, &mut unlisted);
             listed.inspect_err(|cause| warn(folder, cause)).ok()
         };
         let (mut proofs, entries): (Vec<_>, Vec<_>) =
@@ -107,6 +109,7 @@ impl Sources {
             marks,
             proofs: proofs.into(),
             entries,
+            unlisted,
             resumes: !options.force && matches!(options.limit, Limit::Time(_)),
             turns: Semaphore::new(options.threads),
         }
@@ -129,9 +132,12 @@ impl Sources {
             return;
         }
         let real_out = out.path().canonicalize().ok();
-        let marked =
-            BTreeSet::from_iter(listing::marked(&self.marks.of_out, headroom).map(|it| it.1));
+        let mut unlisted = self.unlisted.clone();
+        let marked = listing::marked(&self.marks.of_out, headroom, &mut unlisted);
+        let marked = BTreeSet::from_iter(marked.into_iter().map(|it| it.1));
         let mut left = &marked - &self.entries.iter().cloned().collect();
+        let begun = self.marks.begun.0.iter();
+        left.extend(begun.filter(|it| unlisted.contains(&it.folder)).cloned());
         for (source, entry) in self.proofs.iter().zip(&self.entries) {
             // The next run finds the folder's own proofs by itself, unless one waits for another name.
             let is_found = Some(&entry.folder) == real_out.as_ref() && !marked.contains(entry);

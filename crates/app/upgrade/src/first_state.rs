@@ -32,7 +32,10 @@ pub(crate) fn first_state(
     folders: &Folders,
     absent: impl Fn(&str) -> Profile,
 ) -> Result<State, String> {
-    if folders.values().all(Holdings::is_empty) {
+    let is_empty = folders.values().all(Holdings::is_empty);
+    // Empty folders say nothing of those that are away, but an operator who recovers control has given those up.
+    let is_given_up = is_empty && state.version().recoveries > 0;
+    if catalogue.is_empty() && is_empty || is_given_up || is_past(catalogue, folders) {
         return Ok(state);
     }
     let heard = (0..)
@@ -53,15 +56,26 @@ pub(crate) fn first_state(
             silent.join(", ")
         ));
     }
+    if is_empty {
+        return Ok(state);
+    }
     let spares = add_jobs(&mut state, &disks, folders, absent)?;
     let starts = Earlier::Imported(disks.into_iter().flat_map(|it| it.starts).collect());
-    state.apply(Proposal::V1 {
+    state.apply(Proposal::V2 {
         now_ms: 0,
         commands: [starts, Earlier::Spares(spares)]
             .map(Command::Earlier)
             .into(),
     });
     Ok(state)
+}
+
+/// Whether the import has taken place, under a control that is lost. What is left of the old files is then out of
+/// date, and the groups' present holders have the jobs adopted.
+fn is_past(catalogue: &[&str], folders: &Folders) -> bool {
+    let heard = catalogue.iter().filter_map(|it| folders.get(it));
+    let awaiting = heard.filter(|it| !it.catalogue.starts.is_empty());
+    folders.values().any(|it| !it.opened.is_empty()) && awaiting.count() < quorum(catalogue.len())
 }
 
 /// Adds the jobs in `folders` to `state`, with the deletions that the catalogue's `disks` bear out. It returns their
@@ -93,7 +107,7 @@ pub(crate) fn add_jobs(
     let members = admit(state, holders.map(String::as_str).collect(), absent)?;
     for (now_ms, (id, job)) in (0..).zip(&jobs) {
         // IDs begin with a date, so this keeps the jobs' order.
-        state.apply(Proposal::V1 {
+        state.apply(Proposal::V2 {
             now_ms,
             commands: Vec::new(),
         });
@@ -169,7 +183,7 @@ fn admit<'a>(
     absent: impl Fn(&str) -> Profile,
 ) -> Result<BTreeMap<&'a str, NodeId>, String> {
     let apply = |state: &mut State, command| {
-        state.apply(Proposal::V1 {
+        state.apply(Proposal::V2 {
             now_ms: 0,
             commands: vec![command],
         })

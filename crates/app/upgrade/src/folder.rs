@@ -29,6 +29,8 @@ pub(crate) struct Holdings {
     pub copies: Vec<Vec<u8>>,
     /// Those of the other groups.
     pub logs: BTreeMap<GroupId, Log>,
+    /// The groups that this release has opened, of which it tells nothing else.
+    pub opened: BTreeSet<GroupId>,
     /// The [marks](deletion_mark) of the deleted groups that it has held, or should have. `None` if their file is
     /// lost.
     pub marks: Option<BTreeSet<GroupId>>,
@@ -104,7 +106,10 @@ impl OldFolder {
             }
         }
         let listings = self.groups()?.into_iter().map(|it| it.1.to_note());
+        let folders = paths_in(&self.path.join(GROUPS_FOLDER))?;
+        let opened = folders.iter().filter(|it| is_opened(it));
         Ok(Holdings {
+            opened: opened.filter_map(|it| group_in(it)).collect(),
             catalogue: self.catalogue(),
             copies: listings.chain(self.job_entries()?).collect(),
             logs,

@@ -1,6 +1,6 @@
 //! Folders that come after the import: they have missed it, or have gone back to the earlier release since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use regraft_control::{
     CatalogueSeat, ClusterEpoch, Command, Earlier, FoundGroup, JobKey, JobRegister, Profile,
@@ -52,14 +52,15 @@ pub(crate) fn testimony(
 pub(crate) fn adoptions(
     (late, jobs): (&JobIds, &JobRegister),
     catalogue: &[&str],
-    (folders, members): (&Folders, &BTreeMap<String, Option<Vec<u8>>>),
+    (folders, removed): (&Folders, &BTreeSet<String>),
     absent: impl Fn(&str) -> Profile,
 ) -> Result<Vec<Command>, String> {
-    let is_silent = |it: &&str| members.get(*it).is_some_and(Option::is_none);
+    // One that has yet to join may have as much as a member that is down.
+    let is_silent = |it: &&str| !folders.contains_key(it) && !removed.contains(*it);
     let silent = Vec::from_iter(catalogue.iter().copied().filter(is_silent));
     if silent.len() >= quorum(catalogue.len()) {
         return Err(format!(
-            "only {} may have the last entries of {}. Start them, or `cluster remove` those that are gone for good",
+            "only {} may have the last entries of {}. Start them, with empty data folders if theirs are lost, or `cluster remove` those that are gone for good",
             silent.join(", "),
             Vec::from_iter(late.iter().map(String::as_str))
                 .join(", ")
@@ -91,6 +92,9 @@ pub(crate) fn adoptions(
                 Command::Doubt(job.into()),
             ]);
         }
+        // Their holders know later seats than the listings do, and have them adopted under those.
+        let is_opened = |id| folders.values().any(|it| it.opened.contains(&id));
+        adoption.groups.retain(|it| !is_opened(it.id));
         // A running node takes a seat of generation 0 for that of a new group, and would not catch up.
         let is_held = |it: &&mut FoundGroup| it.seats.iter().any(|it| it.is_serving);
         for group in adoption.groups.iter_mut().filter(is_held) {

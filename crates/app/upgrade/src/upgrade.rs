@@ -1,6 +1,6 @@
 //! The import as a node runs it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -75,7 +75,7 @@ impl Upgrade {
                 .unwrap_or_default(),
             machine: member.map_or_else(|| name.into(), |it| it.machine()),
             zone: None,
-            folder: FolderId(0),
+            folder: FolderId::UNKNOWN,
             memory_bytes: 0,
             stores: true,
             threads: 0,
@@ -113,11 +113,18 @@ impl Import for Upgrade {
         &self,
         late: &JobIds,
         jobs: &JobRegister,
-        members: &BTreeMap<String, Option<Vec<u8>>>,
+        holdings: &BTreeMap<String, Vec<u8>>,
+        removed: &BTreeSet<String>,
     ) -> Result<Vec<Command>, String> {
-        let folders = decode(members.iter().filter_map(|it| Some((it.0, it.1.as_ref()?))))?;
+        let folders = decode(holdings.iter())?;
         let absent = |name: &str| self.absent(name);
-        adoptions((late, jobs), &self.catalogue(), (&folders, members), absent)
+        adoptions((late, jobs), &self.catalogue(), (&folders, removed), absent)
+    }
+
+    fn has_entries_of(&self, job: &str) -> bool {
+        let _stays = self.groups.lock();
+        (self.folder.late_holdings(&[job.into()].into()))
+            .is_ok_and(|it| it.notes().next().is_some())
     }
 
     fn groups(&self) -> Vec<(GroupId, String)> {

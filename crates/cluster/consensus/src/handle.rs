@@ -78,11 +78,11 @@ impl<M: StateMachine> Consensus<M> {
     /// It fails, and writes nothing, if the log is another node's or in an unknown format.
     pub async fn start(
         config: Config,
-        mut disk: impl Disk + 'static,
+        disk: impl Disk + 'static,
         transport: impl Transport,
     ) -> io::Result<Self> {
         let (id, mark) = (config.me.id, Mark(config.mark.clone()));
-        let (files, log) = spawn_blocking(move || Files::open(&mut disk, id, mark)).await??;
+        let (files, log) = spawn_blocking(move || Files::open(Box::new(disk), id, mark)).await??;
         let (machine, view) = watch::channel(None);
         let node = Arc::new(Node::new(
             config,
@@ -114,6 +114,12 @@ impl<M: StateMachine> Consensus<M> {
     /// voters so can never get a leader.
     pub async fn withdraw(&self) -> Result<(), Error> {
         self.node.enlist(None).await
+    }
+
+    /// Returns once this node's log has been seen on its disk. A file that has been overwritten, replaced or removed is
+    /// written anew first.
+    pub async fn inspect(&self) -> io::Result<()> {
+        self.node.storage.inspect().await
     }
 
     /// Whether this node's own log has the entry of `stamp`.

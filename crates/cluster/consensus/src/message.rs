@@ -30,6 +30,8 @@ pub enum Request {
     /// Has this process sync that it is a founder under this epoch, if its disk is empty. Answered by a
     /// [`Reply::Report`].
     Enlist(Epoch, u64),
+    /// Asks for [`Reply::Candidates`].
+    Candidates,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub enum Reply {
     },
     /// The callee is at the gate, and has fetched so many parts of the log.
     Copying(u64),
+    /// See [`Transport::candidates`](crate::Transport::candidates).
+    Candidates(Vec<Peer>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

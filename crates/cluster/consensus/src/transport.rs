@@ -28,4 +28,10 @@ pub trait Transport: Send + Sync + 'static {
     /// answer. It needs no retry, but must fail once `to` has been silent for a second or two: a large
     /// call has no other limit. [`io::ErrorKind::ConnectionRefused`] says that the node's process is gone.
     fn call<'a>(&'a self, to: &'a Peer, request: Vec<u8>) -> BoxFuture<'a, io::Result<Vec<u8>>>;
+
+    /// The nodes that may be voters, as far as is known without the log. Only they can tell a few old disks that
+    /// their cluster has grown.
+    fn candidates(&self) -> Vec<Peer> {
+        Vec::new()
+    }
 }

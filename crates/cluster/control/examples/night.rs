@@ -21,7 +21,7 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
 }
 
 fn apply(state: &mut State, now_ms: u64, commands: Vec<Command>) {
-    for outcome in state.apply(Proposal::V1 { now_ms, commands }) {
+    for outcome in state.apply(Proposal::V2 { now_ms, commands }) {
         outcome.expect("nothing else changes the state");
     }
 }

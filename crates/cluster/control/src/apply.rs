@@ -1,13 +1,20 @@
 //! Applies the log. What a command does, and when it is refused, is part of the stored format.
+//!
+//! Each voter replays from a snapshot of its own, so an entry must do for ever what it first did. A rule that has
+//! changed asks [`State::follows_first_rules`], and keeps its old effect for an old entry.
 
+mod absences;
 mod adoptions;
 mod circuits;
 mod deletions;
 mod groups;
 mod jobs;
+mod legacies;
 mod nodes;
 mod pieces;
 mod recovery;
+mod shortages;
+mod volunteers;
 
 use crate::command::{Applied, Command, Outcome, Proposal, Refusal};
 use crate::state::State;
@@ -47,15 +54,26 @@ impl State {
     /// let settings = Settings { repair_after_ms: 60_000, allows_few_hosts: false };
     /// let mut state = State::new(settings, ClusterEpoch(7));
     /// let commands = vec![Command::Drain(NodeId(0), 1)];
-    /// assert_eq!(state.apply(Proposal::V1 { now_ms: 5, commands }), [Err(Refusal::NoSuchNode)]);
+    /// assert_eq!(state.apply(Proposal::V2 { now_ms: 5, commands }), [Err(Refusal::NoSuchNode)]);
     /// assert_eq!(state.now_ms(), 5);
     /// ```
     pub fn apply(&mut self, proposal: Proposal) -> Vec<Outcome> {
-        let Proposal::V1 { now_ms, commands } = proposal;
+        self.is_replaying_v1 = matches!(proposal, Proposal::V1 { .. });
+        let (now_ms, commands) = proposal.into_parts();
         let tables = &mut self.tables;
         tables.now_ms = tables.now_ms.max(now_ms);
         tables.version.proposals = tables.version.proposals.saturating_add(1);
-        commands.into_iter().map(|it| self.execute(it)).collect()
+        let outcomes = commands.into_iter().map(|it| self.execute(it)).collect();
+        self.tidy_absences();
+        self.tidy_legacies();
+        self.is_replaying_v1 = false;
+        outcomes
+    }
+
+    /// Whether a [`Proposal::V1`] is being applied. That must do just what it did in 0.4.0, and so leave the
+    /// [additions](crate::tables::Additions) alone. It is false for every reader and for the planner.
+    pub fn follows_first_rules(&self) -> bool {
+        self.is_replaying_v1
     }
 
     fn execute(&mut self, command: Command) -> Outcome {
@@ -68,11 +86,14 @@ impl State {
             Command::BeginEpoch(epoch) => self.begin_epoch(epoch),
             Command::Mark(node, condition) => self.edit_node(node, |it| it.condition = condition),
             Command::Drain(node, starts) => self.drain(node, starts),
+            Command::Stay(node, starts) => self.stay(node, starts),
             Command::Configure(settings) => {
                 self.tables.settings = settings;
                 Ok(())
             }
             Command::Purge(job, full) => self.purge(job, full),
+            Command::Short(job, node, bytes) => self.note_shortage(job, node, bytes),
+            Command::Room(job, node) => self.note_room(job, node),
             Command::SetAside(job, id) => self.set_aside(job, id),
             Command::Retain(job, id) => self.retain(job, id),
             Command::Adopt { part, first, count } => {
@@ -81,7 +102,9 @@ impl State {
             Command::Doubt(job) => self.doubt(job),
             Command::Undelete(job) => self.undelete(job),
             Command::Recover(count) => self.recover(count),
-            Command::Remove(node) => self.remove_node(node),
+            Command::Remove(node) => self.remove_unheard(node),
+            Command::GiveUp(node, starts) => self.give_up(node, starts),
+            Command::Forfeit(group, node) => self.forfeit(group, node),
             Command::Forget(node, starts) => self.forget(node, starts),
             Command::Place(group, nodes) => self.place(group, &nodes),
             Command::Reseat {
@@ -100,12 +123,18 @@ impl State {
                 is_caught_up,
                 order,
             } => self.report(group, (seat, generation), is_caught_up, order),
+            Command::Volunteer {
+                group,
+                seat,
+                generation,
+                order,
+            } => self.volunteer(group, (seat, generation), order),
             Command::Release(group, node, left) => self.release(group, node, left),
             Command::Succeed {
                 group,
                 generation,
                 nodes,
-            } => self.succeed(group, generation, &nodes),
+            } => (self.succeed(group, generation, &nodes)).and_then(|()| self.write_off(group)),
             Command::Upload(circuit, input) => self.upload(circuit, input),
             Command::SkipTo(at_ms) => {
                 self.skip_to(at_ms);
@@ -124,7 +153,10 @@ impl State {
             Command::Abandon(fence, group) => self.abandon(fence, group),
             Command::Split(fence, cost, count) => self.split(fence, cost, count),
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
+            Command::Postpone(fence, groups) => self.postpone(fence, groups),
             Command::Resign(fence) => self.resign(fence),
+            Command::Decline(fence, cause) => self.decline(fence, cause),
+            Command::EndSearch(fence, end) => self.end_search(fence, end),
             Command::Improve(fence, best) => self.improve(fence, best),
             Command::Retract(fence, best) => self.retract(fence, &best),
             Command::Finish(fence, ending) => self.finish(fence, ending),

@@ -18,9 +18,10 @@ use crate::state::State;
 pub enum Duty {
     /// Run a replica.
     Serve(Seat),
-    /// Merge it into the group, then delete it, and then [release](crate::Command::Release) it.
+    /// Merge it into the group, then delete it, and then [release](crate::Command::Release) it. A node that
+    /// is [short of room](crate::Command::Short) may have a seat all the same.
     Merge,
-    /// Delete and release it: it holds nothing but a root.
+    /// Release it, and delete it if it holds no diff, as it should not.
     Discard,
 }
 
@@ -77,6 +78,9 @@ pub struct Assignment {
     pub circuits: Vec<Ownership>,
     /// Tells which jobs are deleted, if that has changed.
     pub jobs: Option<JobRegister>,
+    /// All deleted jobs for which it [lacks the room](crate::Command::Short), each with the bytes that it
+    /// would get back.
+    pub shortages: BTreeMap<JobKey, u64>,
 }
 
 impl Wire for Assignment {}
@@ -118,6 +122,7 @@ impl State {
             peers,
             circuits: circuits.collect(),
             jobs: (known == 0 || self.tables.jobs_changed > known).then(|| self.job_register()),
+            shortages: self.shortages_of(node),
         })
     }
 
@@ -137,6 +142,7 @@ impl State {
     fn holding(&self, node: NodeId, id: GroupId) -> Holding {
         let group: &Group = &self.groups()[&id];
         let duty = match group.nodes().position(|it| it == node) {
+            Some(_) if self.has_dropped(node, id) => Duty::Merge,
             Some(seat) => Duty::Serve(Seat(seat as u8)),
             None if group.stage == Stage::Abandoned => Duty::Discard,
             None => Duty::Merge,
@@ -149,7 +155,10 @@ impl State {
             bytes: group.bytes,
             duty,
             left: group.former.get(&node).copied().unwrap_or(0),
-            stage: group.stage,
+            stage: match group.stage {
+                Stage::Unlisted => Stage::Retired,
+                stage => stage,
+            },
             seats: group.seats.clone(),
             survivors: group.survivors.clone(),
             may_lack_saved: group.may_lack_saved(),

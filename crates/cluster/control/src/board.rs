@@ -145,6 +145,10 @@ impl Board {
         for circuit in job.circuits.iter().filter(|it| it.ending.is_none()) {
             for (round, region) in open_regions(circuit) {
                 let group = &state.groups()[&region.group];
+                // That of a postponed circuit is retired.
+                if !group.is_searched() {
+                    continue;
+                }
                 let steward =
                     (group.nodes().next()).and_then(|it| self.searchers.binary_search(&it).ok());
                 open_gates += size(region);

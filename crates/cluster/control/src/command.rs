@@ -15,8 +15,15 @@ use crate::node::{Condition, Profile};
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Proposal {
-    /// Commands that are applied in order, each by itself.
+    /// An entry of 0.4.0. It is only ever replayed, and by the rules of that release.
     V1 {
+        /// As in [`Proposal::V2`].
+        now_ms: u64,
+        /// Likewise.
+        commands: Vec<Command>,
+    },
+    /// Commands that are applied in order, each by itself.
+    V2 {
         /// The cluster's time, as its leader has counted on from the last proposal. An earlier one
         /// than that changes nothing.
         now_ms: u64,
@@ -26,6 +33,14 @@ pub enum Proposal {
 }
 
 impl Wire for Proposal {}
+
+impl Proposal {
+    /// Its time and its commands.
+    pub fn into_parts(self) -> (u64, Vec<Command>) {
+        let (Self::V1 { now_ms, commands } | Self::V2 { now_ms, commands }) = self;
+        (now_ms, commands)
+    }
+}
 
 /// Shows that a command comes from a circuit's current owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,9 +63,10 @@ pub enum Command {
     Join(Profile, u64),
     /// Records what the leader hears of a node.
     Mark(NodeId, Condition),
-    /// Has a node hand over its seats, its circuits and its vote, if it still has this count of starts.
+    /// Has a node hand over its seats, its circuits and its vote, if it still has this count of starts. One that runs
+    /// must leave five storing machines.
     Drain(NodeId, u64),
-    /// Forgets a node that has no seat, and is down or drained.
+    /// Forgets a node that is down or drained, and has no seat that another could take.
     Remove(NodeId),
 
     /// Seats a new group on these nodes.
@@ -129,7 +145,8 @@ pub enum Command {
     /// Says that decisions may have been lost, for the time with this number. Every seat and owner is put
     /// above any that those could have made. So all nodes that have followed control before may stay.
     Recover(u32),
-    /// Removes a hidden job for good: once its time has come, or sooner for the full disk of this node.
+    /// Removes a job for good whose user has deleted it, once its time has come. The node is that of a full disk, for
+    /// which 0.4.0 did so sooner.
     Purge(JobFence, Option<NodeId>),
 
     /// Says that a huge circuit of this cost is cut into so many pieces. The first word stands.
@@ -144,7 +161,7 @@ pub enum Command {
     /// Hides a job with this ID that only nodes have: one that control has forgotten, or one whose purge may be
     /// another history's.
     SetAside(JobFence, String),
-    /// Says that a job's deletion may be another history's, so that it is named, and has a whole week.
+    /// Says that a job's deletion may be another history's, so that it is named, and stays until a user deletes it.
     Doubt(JobFence),
     /// Brings a hidden job back. It is then kept until it is deleted again, whatever its `keep_ms` was.
     Undelete(JobFence),
@@ -163,8 +180,8 @@ pub enum Command {
         /// How many the job has. Each is [forgotten](Ending::Forgotten) until a part brings it.
         count: u32,
     },
-    /// Hides a purged job with this ID again, for a node that holds it and was away from its deletion to its purge.
-    /// Unlike [`Command::SetAside`], it takes the deletion for a user's.
+    /// [`Command::SetAside`] for a purged job only, from a node that holds it and was away from its deletion to
+    /// its purge.
     Retain(JobFence, String),
     /// Tells of an earlier release's folders.
     Earlier(crate::Earlier),
@@ -177,6 +194,40 @@ pub enum Command {
     Forget(NodeId, u64),
     /// [`Command::Join`] for a running node that is no longer a member. It is refused if that was removed.
     Return(Profile, u64),
+
+    /// A [`Command::Report`] of a replica that has a log, and cannot catch up from its peers. If no other holder
+    /// serves, it counts as the one that does, so that a [successor](Command::Succeed) begins from it.
+    Volunteer {
+        /// The group.
+        group: GroupId,
+        /// The replica's seat.
+        seat: Seat,
+        /// The generation under which it holds that.
+        generation: u32,
+        /// As in a report.
+        order: (u64, u64),
+    },
+
+    /// Says that a node lacks the room for a job whose user has deleted it, of which it has so many bytes. It is to
+    /// drop the logs that three others have. If most holders have said so, the job is purged.
+    Short(JobFence, NodeId, u64),
+    /// Takes that back, so that the node has its copies again.
+    Room(JobKey, NodeId),
+
+    /// Gives a circuit up until these groups wait for no absent holder. It has no owner meanwhile.
+    Postpone(Fence, Vec<GroupId>),
+    /// Has no running circuit wait for a node, if it still has this count of starts. It counts as down until it is heard.
+    GiveUp(NodeId, u64),
+    /// Says that a node has come to a group with no log of it.
+    Forfeit(GroupId, NodeId),
+
+    /// Takes back the [drain](Command::Drain) of a node that the cluster cannot do without, if it still has this count of starts.
+    Stay(NodeId, u64),
+
+    /// Gives a circuit up for this cause, which lies in the owner's node or in the cluster. Others try it first.
+    Decline(Fence, String),
+    /// Says that the search of a circuit's last round is over before its time, so that no successor waits for it.
+    EndSearch(Fence, crate::EarlyEnd),
 }
 
 /// What a command that is accepted returns.
@@ -230,6 +281,8 @@ pub enum Refusal {
     Deleted,
     #[error("no space is left on {}, or their disks fail; see `status`, and delete a job or make room", .0.join(", "))]
     NoSpace(Vec<String>),
+    #[error("only {0} other storing machines are up, and a cluster keeps five. Add machines first")]
+    TooFewLeft(usize),
 }
 
 /// What came of a command.

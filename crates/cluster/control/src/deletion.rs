@@ -1,13 +1,17 @@
-//! A deleted job is hidden for a week, and only then purged.
+//! Only a user's request destroys a job, and even then it is hidden for a week before it is purged.
 //!
 //! ```text
-//!            delete                a week, or a full disk
-//! listed ──────────────▶ hidden ──────────────────────────▶ purged
-//!    ▲                     │
-//!    └────── undelete ─────┘
+//!         delete, or --keep            a week, or most holders short of room
+//! listed ──────────────────▶ deleted ───────────────────────────────────────▶ purged
+//!    ▲                        │  ▲                                              │
+//!    │         a recovery, or │  │ delete                a holder that has not  │
+//!    │              a restore ▼  │                       seen it deleted        │
+//!    └─────── undelete ───── doubted ◀──────────────────────────────────────────┘
+//!           (from either)
 //! ```
 //!
-//! A hidden job keeps its ID and its groups, which are repaired like any others. Nodes remove only purged jobs.
+//! A hidden job, deleted or doubted, keeps its ID and its groups, which are repaired like any others. Nodes remove
+//! only purged jobs, and [spare copies](crate::shortage) of deleted ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,9 +45,9 @@ impl From<JobKey> for JobFence {
 pub struct Deletion {
     /// As in its [`JobFence`].
     pub undeletions: u32,
-    /// When it is purged, in the cluster's time.
+    /// When it is purged, in the cluster's time, if that is requested.
     pub purge_ms: u64,
-    /// Whether a user or `--keep` is known to have asked for it. Only then may a full disk purge it sooner.
+    /// Whether a user or `--keep` is known to have asked for it. Only then is it ever purged.
     pub is_requested: bool,
 }
 
@@ -56,12 +60,12 @@ pub(crate) struct Deleted {
     pub is_hidden: bool,
 }
 
-/// A job that a full disk has purged before its time.
+/// A job that was purged before its time, since most of its holders were short of room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlyPurge {
     /// The job's ID.
     pub id: String,
-    /// The node whose disk that was.
+    /// Their names, for people.
     pub node: String,
     /// When it would have been purged otherwise.
     pub due_ms: u64,
@@ -76,7 +80,7 @@ pub enum Fate {
     Forgotten(JobFence),
     /// It is deleted, and can be had back.
     Hidden(JobFence),
-    /// It is gone, perhaps for the full disk of this node.
+    /// It is gone, perhaps for the full disks of these nodes.
     Purged(Option<String>),
     /// Control has not heard of it.
     Unknown,
@@ -185,6 +189,11 @@ impl State {
 
     pub(crate) fn is_hidden(&self, job: JobKey) -> bool {
         self.tables.deleted.get(&job).is_some_and(|it| it.is_hidden)
+    }
+
+    /// Whether `job` is hidden by a user's request. Nothing else allows a copy of it to go.
+    pub(crate) fn is_unwanted(&self, job: JobKey) -> bool {
+        (self.tables.deleted.get(&job)).is_some_and(|it| it.is_hidden && it.deletion.is_requested)
     }
 
     /// As [`JobRegister::is_purged`].

@@ -64,7 +64,8 @@ pub struct Holder {
 ///
 /// ```text
 /// Placed ──▶ InUse ──▶ Retired
-///    └─────▶ Abandoned
+///    ├─────▶ Abandoned
+///    └─────▶ Unlisted
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
@@ -76,6 +77,9 @@ pub enum Stage {
     Retired,
     /// Its owner went before a round listed it, so nothing was ever searched in it.
     Abandoned,
+    /// A recovery may have lost the round that listed it, so it may hold saved diffs, or not even its root. Nodes
+    /// keep it as one that is retired.
+    Unlisted,
 }
 
 /// A group. No node is in `seats` and `former` more than once, and `seats` is empty just when it is

@@ -28,8 +28,10 @@ pub struct Health {
     pub lacking_zones: Vec<String>,
     /// The IDs of some hidden jobs that no user is known to have deleted.
     pub set_aside: Vec<String>,
-    /// The latest jobs that could still be had back, but for a full disk.
+    /// The latest jobs that could still be had back, but for full disks.
     pub early_purges: Vec<EarlyPurge>,
+    /// Some nodes that have dropped their copy of a deleted job for lack of room, each with that job's ID.
+    pub dropped_copies: Vec<(String, String)>,
     /// The imported groups that have a spare, each with that.
     pub spares: Vec<(GroupId, GroupId)>,
 }
@@ -38,8 +40,8 @@ pub struct Health {
 const GATES_A_CORE: u64 = 1_300;
 
 /// The cores that the unfinished circuits of `job` can use. One with no round yet is taken to be of average size.
-fn wanted_cores(job: &Job) -> u64 {
-    if job.finished_ms.is_some() || job.stopped_ms.is_some() {
+fn wanted_cores(job: &Job, now_ms: u64) -> u64 {
+    if job.finished_ms.is_some() || job.deadline_ms() <= now_ms {
         return 0;
     }
     let gates = |circuit: &Circuit| {
@@ -57,7 +59,11 @@ fn wanted_cores(job: &Job) -> u64 {
 impl State {
     /// How many cores the running jobs can keep busy.
     pub fn wanted_cores(&self) -> u64 {
-        self.jobs().values().map(wanted_cores).sum()
+        (self
+            .jobs()
+            .values()
+            .map(|it| wanted_cores(it, self.now_ms())))
+        .sum()
     }
 
     /// How the groups stand.
@@ -82,6 +88,7 @@ impl State {
                 })
                 .cloned()
                 .collect(),
+            dropped_copies: self.dropped_copies().take(MOST_NAMED).collect(),
             spares: self.spares().collect(),
             ..Health::default()
         };
@@ -99,10 +106,12 @@ impl State {
                 let mut holders = group.seats.iter().filter(|it| {
                     self.node(it.node)
                         .is_ok_and(|it| group.bytes <= it.profile.memory_bytes)
+                        && !self.has_dropped(it.node, id)
                 });
-                let is_short = serving >= group.peers_needed()
-                    && (holders.any(|it| !self.is_serving(it))
-                        || serving < whole && self.has_heir(group));
+                let is_short = self.is_being_mended(id)
+                    || serving >= group.peers_needed()
+                        && (holders.any(|it| !self.is_serving(it))
+                            || serving < whole && self.has_heir(group));
                 health.short_groups += usize::from(is_short);
                 health.repairs += usize::from(is_short) * (up.count() - serving);
                 continue;

@@ -17,6 +17,11 @@ impl NodeId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FolderId(pub u64);
 
+impl FolderId {
+    /// Stands for the folder of a member that has seats and has never joined. Whichever it comes with is its own.
+    pub const UNKNOWN: Self = Self(0);
+}
+
 /// A random name for a stretch of history. Each leader begins one, since from inside a whole restore looks
 /// like a blackout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -46,6 +46,12 @@ impl JobKey {
 }
 
 impl State {
+    /// The circuits of `job`, hidden or not, for its holders to keep a copy of.
+    pub fn circuits_of(&self, job: JobKey) -> Option<&[Circuit]> {
+        let entry = (self.jobs().get(&job)).or_else(|| self.tables.hidden_jobs.get(&job));
+        entry.map(Job::listed)
+    }
+
     /// Records that there was a job with this `id`, of which nothing is left.
     pub fn import_purge(&mut self, id: &str) {
         self.import_id(id);

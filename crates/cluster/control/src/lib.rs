@@ -13,6 +13,7 @@
 //! [`State::apply`] only checks and records. Every choice, such as a group's nodes, is made on the
 //! leader and spelt out in its command, so a later release may choose otherwise and still replay the log.
 
+mod absence;
 mod adoption;
 mod apply;
 mod assignment;
@@ -20,20 +21,24 @@ mod board;
 mod command;
 mod deletion;
 mod earlier;
+mod floor;
 mod group;
 mod health;
 mod ids;
 mod import;
 mod index;
 mod job;
+mod legacy;
 mod node;
 mod placement;
 mod planner;
 mod progress;
+mod shortage;
 mod state;
 mod tables;
 mod views;
 
+pub use absence::Absence;
 pub use adoption::{Adoption, FoundGroup};
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings, WARDENS};
@@ -48,9 +53,12 @@ pub use job::{
     Best, Circuit, Ending, Input, Job, NewPiece, Pick, Region, Round, Split, Stored, Submission,
     Terms, Timing,
 };
+pub use legacy::EarlyEnd;
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;
-pub use planner::{Heartbeat, Planner, Progress, wanted_voters, wanted_voters_avoiding};
+pub use planner::{
+    Heartbeat, Planner, Progress, wanted_voters, wanted_voters_avoiding, zone_with_most_voters,
+};
 pub use progress::{Hindrances, Holdup, Stall};
 pub use state::State;
 pub use tables::Settings;

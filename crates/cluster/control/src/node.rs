@@ -60,7 +60,7 @@ pub struct Node {
     pub condition: Condition,
     /// Whether it is handing all that it has to others.
     pub is_draining: bool,
-    /// Whether it has been removed, and is listed only for its seats in hidden jobs. It counts as down and draining.
+    /// Whether it has been removed, and is listed only for the seats that no other could take. It counts as down and draining.
     pub is_removed: bool,
     /// How often it has joined.
     pub starts: u64,

@@ -3,6 +3,7 @@
 mod owners;
 mod progress;
 mod repair;
+mod retries;
 mod voters;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::progress::Progress;
-pub use self::voters::{wanted_voters, wanted_voters_avoiding};
+pub use self::voters::{wanted_voters, wanted_voters_avoiding, zone_with_most_voters};
 use crate::command::{Command, Refusal};
 use crate::ids::{FolderId, NodeId};
 use crate::node::Condition;
@@ -176,10 +177,14 @@ impl Planner {
                 self.is_dead(state, node, span_ms, now_ms)
             };
             commands.extend(repair::plan(state, self.placer(state), now_ms, is_dead));
+            let needed = state.needed_leavers(|it| is_dead(it, state.settings().repair_after_ms));
+            commands.extend(
+                (needed.into_iter()).map(|it| Command::Stay(it, state.nodes()[&it].starts)),
+            );
             commands.extend(self.forgotten_nodes(state, now_ms).map(Command::Remove));
         }
         let expired = state.jobs().iter().filter(|&(&key, job)| {
-            let times = job.finished_ms.zip(state.keep_ms(key));
+            let times = (self.progress.finished_ms(key, job)).zip(state.keep_ms(key));
             times.is_some_and(|(finished_ms, keep_ms)| {
                 now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
             })
@@ -188,7 +193,8 @@ impl Planner {
         let overdue =
             (state.jobs().iter()).flat_map(|(&key, job)| state.overdue_groups(key, job, now_ms));
         commands.extend(overdue.map(Command::Lapse));
-        let due = state.hidden().filter(|it| it.1.deletion.purge_ms <= now_ms);
+        let due = (state.hidden())
+            .filter(|it| state.is_unwanted(it.0) && it.1.deletion.purge_ms <= now_ms);
         commands.extend(due.map(|(job, _)| Command::Purge(state.job_fence(job), None)));
         commands
     }

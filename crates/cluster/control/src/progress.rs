@@ -37,4 +37,10 @@ pub enum Holdup {
     CutOff(String, Vec<String>),
     #[error("it needs replicas on {}, which are down or catching up", .0.join(", "))]
     NoReplicas(Vec<String>),
+    #[error("it waits for {}, which are away and may alone have a part of it", .0.join(", "))]
+    Absent(Vec<String>),
+    #[error("it would not fit in memory: it waits for a node with {} MiB to spare", .0.div_ceil(1 << 20))]
+    TooLarge(u64),
+    #[error("{0} has given it back: {1}")]
+    Declined(String, String),
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use regraft_store::{GroupId, Wire, quorum};
+use regraft_store::{GroupId, SAVED_COPIES, Wire, quorum};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::command::Refusal;
@@ -11,33 +11,43 @@ use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::{CircuitId, ClusterEpoch, JobKey, NodeId, Version};
 use crate::index::{Change, Index};
 use crate::job::{Circuit, Job};
-use crate::node::Node;
-use crate::tables::{FORGOTTEN, Settings, Tables};
+use crate::node::{Condition, Node};
+use crate::tables::{Additions, FORGOTTEN, Settings, Tables};
 
 /// See the module. Two that began alike and have applied the same proposals are equal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     pub(crate) tables: Tables,
     pub(crate) index: Index,
+    /// Only ever set within [`State::apply`].
+    pub(crate) is_replaying_v1: bool,
 }
 
 /// A snapshot. A new format gets a new variant.
 #[derive(Serialize, Deserialize)]
 enum Snapshot<'a> {
     V1(Cow<'a, Tables>),
+    V2(Cow<'a, Tables>, Cow<'a, Additions>),
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        Snapshot::V1(Cow::Borrowed(&self.tables)).serialize(out)
+        let additions = Cow::Borrowed(&self.tables.additions);
+        Snapshot::V2(Cow::Borrowed(&self.tables), additions).serialize(out)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
-        let Snapshot::V1(tables) = Snapshot::deserialize(source)?;
+        let tables = match Snapshot::deserialize(source)? {
+            Snapshot::V1(tables) => tables.into_owned(),
+            Snapshot::V2(tables, additions) => Tables {
+                additions: additions.into_owned(),
+                ..tables.into_owned()
+            },
+        };
         match tables.are_consistent() {
-            true => Ok(Self::of(tables.into_owned())),
+            true => Ok(Self::of(tables)),
             false => Err(de::Error::custom("a snapshot contradicts itself")),
         }
     }
@@ -70,6 +80,7 @@ impl State {
             groups: BTreeMap::new(),
             jobs: BTreeMap::new(),
             earlier: Default::default(),
+            additions: Additions::default(),
         })
     }
 
@@ -77,6 +88,7 @@ impl State {
         Self {
             index: Index::of(&tables),
             tables,
+            is_replaying_v1: false,
         }
     }
 
@@ -171,28 +183,62 @@ impl State {
         self.tables.departed.iter().map(|it| it.0.clone()).collect()
     }
 
-    /// How many seats `node` has, but for those of hidden jobs that no other node can take.
+    /// How many seats `node` has, but for those that [hold nobody up](State::groups_to_hand_over).
     pub fn seats_of(&self, node: NodeId) -> usize {
         let groups = self.groups_to_hand_over(node);
         groups.filter(|it| it.nodes().any(|it| it == node)).count()
     }
 
-    /// The groups whose logs `node` must not leave with. A hidden job holds it up only if that can be helped.
+    /// The groups whose logs `node` must not leave with. A hidden job holds it up only if that can be helped, and so
+    /// does any job once it is dead and being drained.
     pub(crate) fn groups_to_hand_over(&self, node: NodeId) -> impl Iterator<Item = &Group> {
         let groups = self.index.load(node).groups.iter();
         let groups = groups.filter(|&&it| !self.is_left_to_spare(it));
-        groups.map(|it| &self.groups()[it]).filter(move |group| {
-            !self.is_hidden(group.job)
-                || self.serving(group) >= group.peers_needed()
-                    && (group.former.contains_key(&node) || self.has_heir(group))
-        })
+        let held = groups.filter(move |&&id| {
+            let (group, member) = (&self.groups()[&id], &self.nodes()[&node]);
+            let is_new_rule = !self.follows_first_rules();
+            if self.is_hidden(group.job) {
+                let can_go_on = || group.former.contains_key(&node) || self.has_heir(group);
+                return self.serving(group) >= group.peers_needed() && can_go_on()
+                    || is_new_rule && member.is_up() && self.is_being_mended(id);
+            }
+            let is_given_up = is_new_rule && member.is_draining && !member.is_up();
+            !is_given_up || self.can_be_repaired(group)
+        });
+        held.map(|it| &self.groups()[it])
+    }
+
+    /// Whether a seat of `group` could go to another machine now, by itself or in a successor.
+    fn can_be_repaired(&self, group: &Group) -> bool {
+        let able = self.nodes().values().filter(|it| it.takes_seats());
+        self.serving(group) > 0 && self.has_heir(group) && able.count() >= SAVED_COPIES
+    }
+
+    /// Whether a holder of the group `id` that runs is behind, and can get what another has: from its peers, or else
+    /// in a successor.
+    pub(crate) fn is_being_mended(&self, id: GroupId) -> bool {
+        let group = &self.groups()[&id];
+        let fits = |it: &&Holder| {
+            let node = &self.nodes()[&it.node];
+            node.is_up()
+                && node.condition != Condition::Full
+                && !self.has_dropped(it.node, id)
+                && group.bytes <= node.profile.memory_bytes
+        };
+        let (able, serving) = (
+            Vec::from_iter(group.seats.iter().filter(fits)),
+            self.serving(group),
+        );
+        let behind = able.iter().filter(|it| !self.is_serving(it)).count();
+        serving > 0 && behind > 0 && serving + behind >= SAVED_COPIES.min(group.seats.len())
     }
 
     /// Whether a machine that has nothing of `group` could take one of its seats.
     pub(crate) fn has_heir(&self, group: &Group) -> bool {
         let machine = |node: NodeId| &self.nodes()[&node].profile.machine;
-        let mut able = self.nodes().values().filter(|it| it.takes_seats());
-        able.any(|new| {
+        let mut able = (self.nodes().iter())
+            .filter(|(id, it)| it.takes_seats() && !self.lacks_room_for(**id, group));
+        able.any(|(_, new)| {
             group
                 .log_holders()
                 .all(|it| *machine(it) != new.profile.machine)

@@ -54,6 +54,18 @@ pub(crate) struct Tables {
     pub groups: BTreeMap<GroupId, Group>,
     pub jobs: BTreeMap<JobKey, Job>,
     pub earlier: crate::earlier::Remains,
+    /// Stored after the rest, which is laid out as in 0.4.0.
+    #[serde(skip)]
+    pub additions: Additions,
+}
+
+/// What a snapshot of 0.4.0 lacks. Such a snapshot stands for the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Additions {
+    /// For each hidden job, its holders that lack the room for it.
+    pub shortages: BTreeMap<JobKey, BTreeMap<NodeId, crate::shortage::Shortage>>,
+    pub absences: crate::absence::Absences,
+    pub legacies: crate::legacy::Legacies,
 }
 
 impl Tables {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use regraft_store::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::absence::Absence;
 use crate::command::Refusal;
 use crate::group::{Kind, Stage};
 use crate::ids::{CircuitId, JobKey, Version};
@@ -61,6 +62,10 @@ pub struct Brief {
     pub deadline_ms: u64,
     /// How it stands.
     pub circuit: Circuit,
+    /// Those of its groups that have had absent holders.
+    pub absences: BTreeMap<GroupId, Absence>,
+    /// Why its search is over, if an owner has ended that before its time.
+    pub early_end: Option<crate::EarlyEnd>,
     /// How many nodes are up.
     pub nodes: u32,
     /// Their search threads.
@@ -176,6 +181,8 @@ impl State {
             job_circuits: job.circuits.len() as u32,
             deadline_ms: job.deadline_of(&circuit),
             circuit,
+            absences: self.absences(id),
+            early_end: self.early_end(id),
             nodes: self.nodes().values().filter(|it| it.is_up()).count() as u32,
             threads: self.threads(),
         })

@@ -50,7 +50,7 @@ impl Leader<'_> {
                 self.term.note_link(node, is_slow);
                 Answer::Noted
             }
-            Request::Ballast(_) | Request::Time | Request::Relay(_) => {
+            Request::Ballast(_) | Request::Time | Request::Uptime | Request::Relay(_) => {
                 unreachable!("any node answers those")
             }
             Request::Beat(beat) => Answer::Orders(self.hear(beat).await?.into()),
@@ -93,6 +93,10 @@ impl Leader<'_> {
                 Answer::Jobs(self.read_jobs(list).await??)
             }
             Request::Watch(job, since) => self.watch(job, since).await?,
+            Request::Circuits(job) => {
+                let circuits = log.read(|state| state.circuits_of(job).map(Vec::from));
+                Answer::Circuits(circuits.await?.ok_or(Refusal::NoSuchJob)?)
+            }
             Request::Circuit(id) => Answer::Brief(log.read(|state| state.brief(id)).await??.into()),
             Request::Start(fence) => self.start(fence).await?,
             Request::Groups(job) => Answer::Groups(log.read(|state| state.seatings(job)).await?),
@@ -233,10 +237,6 @@ impl Leader<'_> {
             }
             Some(_) => {}
             None => log.read(|_| ()).await?,
-        }
-        // The node has counted on while control was away.
-        if let Some(now_ms) = beat.now_ms.filter(|_| !is_acquainted) {
-            term.clock.lock().advance(now_ms);
         }
         log.glance(|state, _| {
             term.planner

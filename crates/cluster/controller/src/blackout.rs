@@ -2,19 +2,21 @@
 //!
 //! Each voter stores when the cluster's time began by its own time of day, so still no two clocks are
 //! compared. The first leader after a blackout asks them what time that makes it now, and
-//! [skips](regraft_control::Command::SkipTo) as far as most of them agree.
+//! [skips](regraft_control::Command::SkipTo) as far as most of them agree. One that has run on answers by its
+//! steady clock.
 
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use futures_util::future::join_all;
-use regraft_consensus::Peer;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use regraft_consensus::{NodeId, Peer};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
-use regraft_runtime::time::wall_clock;
+use regraft_runtime::time::{Instant, wall_clock};
 use regraft_store::{Disk, File};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout_at};
 
 use crate::link::Link;
 use crate::log::Log;
@@ -26,7 +28,8 @@ const TITLE: &[u8] = b"regraft clock 1\n";
 /// The origin is stored anew once it has moved by so much.
 const DRIFT_MS: u64 = 1_000;
 const LOOK_GAP: Duration = Duration::from_secs(1);
-const ANSWER_PATIENCE: Duration = Duration::from_millis(500);
+/// How long all voters have for an answer, and how long most of them have.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 
 /// When the cluster's time was 0, in milliseconds since 1970 by this machine's clock.
 pub(crate) struct Origin(Mutex<Option<i64>>);
@@ -84,20 +87,37 @@ impl Origin {
     }
 }
 
-/// The latest time that most of the `voters` say has come.
+/// The answers of `voters` to `request`, each with when it came, if most of them answer.
+pub(crate) async fn ask_voters(
+    link: &Link,
+    voters: &[Peer],
+    request: &Request,
+) -> Option<Vec<(NodeId, Answer, Instant)>> {
+    let ask = async |voter: &Peer| {
+        let answer = link.ask_once(&voter.address, request).await?;
+        Some((voter.id, answer, Instant::now()))
+    };
+    let mut calls = FuturesUnordered::from_iter(Vec::from_iter(voters.iter().map(ask)));
+    let (began, mut answers) = (Instant::now(), Vec::new());
+    loop {
+        let are_most = 2 * answers.len() > voters.len();
+        let patience = if are_most { PATIENCE.0 } else { PATIENCE.1 };
+        match timeout_at(began + patience, calls.next()).await {
+            Ok(Some(answer)) => answers.extend(answer),
+            _ => return are_most.then_some(answers),
+        }
+    }
+}
+
+/// The latest time that most of the `voters` say has come, unless too few answer. It is 0 if too few know.
 pub(crate) async fn agreed_ms(link: &Link, voters: &[Peer]) -> Option<u64> {
-    let request = Request::Time;
-    let calls = Vec::from_iter(
-        voters
-            .iter()
-            .map(|it| timeout(ANSWER_PATIENCE, link.ask_once(&it.address, &request))),
-    );
-    let mut readings = Vec::from_iter(join_all(calls).await.into_iter().map(
-        |answer| match answer {
-            Ok(Some(Answer::Time(now_ms))) => now_ms,
-            _ => None,
-        },
-    ));
+    let answers = ask_voters(link, voters, &Request::Time).await?;
+    let mut readings = Vec::from_iter(answers.into_iter().map(|it| match it {
+        (_, Answer::Time(Some(now_ms)), came) => {
+            now_ms.saturating_add(came.elapsed().min(PATIENCE.0).as_millis() as u64)
+        }
+        _ => 0,
+    }));
     readings.sort_unstable();
-    readings.into_iter().nth_back(voters.len() / 2)?
+    readings.into_iter().nth_back(voters.len() / 2)
 }

@@ -5,7 +5,7 @@ use regraft_runtime::time::Instant;
 /// A reading of the cluster's time, and when it was taken here.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
-    pub read_ms: u64,
+    read_ms: u64,
     read_at: Instant,
 }
 

@@ -20,6 +20,7 @@ use crate::machine::Machine;
 use crate::message::{Answer, Error, Position, Reply, Request};
 use crate::promises;
 use crate::term::Term;
+use crate::timekeeping::Stopwatch;
 
 /// How many requests a voter passes on at a time. They leave room for its own on its connection to the leader.
 const MAX_RELAYS: usize = 512;
@@ -51,6 +52,7 @@ pub struct Controller {
     term: watch::Receiver<Option<Arc<Term>>>,
     leading: AbortHandle,
     relays: Semaphore,
+    stopwatch: Stopwatch,
     /// With the task that keeps it. `None` in a run with no cluster.
     origin: Option<(Arc<Origin>, AbortHandle)>,
 }
@@ -94,6 +96,7 @@ impl Controller {
             term,
             leading,
             relays: Semaphore::new(MAX_RELAYS),
+            stopwatch: Stopwatch::start(),
             origin: None,
         }
     }
@@ -139,11 +142,19 @@ impl Controller {
             .consensus()
             .zip(count)
             .ok_or(consensus::Error::NothingToRecover)?;
-        let first = Proposal::V1 {
+        let first = Proposal::V2 {
             now_ms: 0,
             commands: vec![Command::Recover(count)],
         };
         log.recover(Some(&first)).await.map(drop)
+    }
+
+    /// See [`Consensus::inspect`].
+    pub async fn inspect(&self) -> std::io::Result<()> {
+        match self.log.consensus() {
+            Some(log) => log.inspect().await,
+            None => Ok(()),
+        }
     }
 
     /// See [`Consensus::committed`].
@@ -203,7 +214,7 @@ impl Controller {
             .into_iter()
             .chain(voters.into_iter().map(|it| it.address))
             .collect();
-        let now_ms = self.term.borrow().as_ref().map(|it| it.now_ms());
+        let now_ms = (self.term.borrow().as_ref()).and_then(|it| it.time.lock().running_ms());
         Reply {
             answer,
             addresses,
@@ -240,10 +251,10 @@ impl Controller {
             }
             Request::Ballast(_) => return Ok(Answer::Noted),
             Request::Time => {
-                return Ok(Answer::Time(
-                    self.origin.as_ref().and_then(|it| it.0.now_ms()),
-                ));
+                let by_time_of_day = || self.origin.as_ref()?.0.now_ms();
+                return Ok(Answer::Time(self.link.heard_ms().or_else(by_time_of_day)));
             }
+            Request::Uptime => return Ok(Answer::Uptime(self.stopwatch.read())),
             _ => {}
         }
         let term = self.term.borrow().clone().ok_or(Error::NoLeader)?;

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use regraft_consensus::{Follower, MAX_COMMAND_BYTES, Peer, Role, voter_count};
+use regraft_consensus::{Follower, MAX_COMMAND_BYTES, Peer, Role, Status, voter_count};
 use regraft_control::{
     ClusterEpoch, Command, NewGroup, NodeId, Outcome, Proposal, Refusal, State,
     wanted_voters_avoiding,
 };
 use regraft_runtime::random::random;
 use regraft_runtime::time::Instant;
+use tokio::sync::watch::Ref;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout_at};
 
@@ -24,9 +25,12 @@ use crate::machine::{peer_of, split_contact};
 use crate::pace::Pace;
 use crate::promises::{is_promise, may_shrink};
 use crate::term::Term;
+use crate::timekeeping::{self, LEASH_MS, Timekeeper};
 
 /// The pause before a leader whose proposal has failed tries again.
 const RETRY: Duration = Duration::from_millis(500);
+/// How often a leader looks whether its time runs again.
+const STANDSTILL_GAP: Duration = Duration::from_millis(20);
 /// A leader whose proposals take so long hands over, if its node has stalled or it misses a voter that runs.
 const SLOW_PROPOSAL: Duration = Duration::from_secs(1);
 /// A voter that has not answered for so long is missed.
@@ -56,24 +60,11 @@ pub(crate) struct Waiting {
 /// Leads whenever the log says so, and shows that in `current`.
 pub(crate) async fn run(log: Arc<Log>, link: Arc<Link>, current: watch::Sender<Option<Arc<Term>>>) {
     let (mut status, mut view) = (log.status(), log.local());
-    let mut clock = None;
     loop {
-        let logged_ms = view
-            .borrow_and_update()
-            .as_ref()
-            .map(|it| it.state.0.now_ms());
-        if logged_ms != clock.map(|it: Clock| it.read_ms) {
-            clock = logged_ms.map(Clock::at);
-        }
+        view.mark_unchanged();
         let is_leader = status.borrow_and_update().role == Role::Leader;
-        if let Some(clock) = clock.filter(|_| is_leader) {
-            // A node that has heard an earlier leader has counted on by itself.
-            let voters = status.borrow().voters.clone();
-            let skip = match link.heard_ms() {
-                Some(_) => None,
-                None => agreed_ms(&link, &voters).await.map(Command::SkipTo),
-            };
-            lead(&log, clock, skip, &current).await;
+        if is_leader {
+            lead(&log, &link, &current).await;
             current.send_replace(None);
         }
         tokio::select! {
@@ -84,27 +75,59 @@ pub(crate) async fn run(log: Arc<Log>, link: Arc<Link>, current: watch::Sender<O
     }
 }
 
+/// Logs the beginning of `epoch`, and returns the time from then on.
+async fn begin(log: &Log, link: &Link, epoch: ClusterEpoch) -> Option<Timekeeper> {
+    let logged_ms = || log.glance(|state, _| state.now_ms()).ok();
+    let (known_ms, is_alone) = (logged_ms()?.max(link.told_ms()), log.consensus().is_none());
+    let mut commands = vec![Command::BeginEpoch(epoch)];
+    // Its own clock may bridge an election, and no more.
+    let now_ms = match link.heard_ms().filter(|&it| it <= known_ms + LEASH_MS) {
+        Some(counted_ms) => counted_ms.max(known_ms),
+        None if is_alone => known_ms,
+        None => {
+            let voters = log.status().borrow().voters.clone();
+            commands.push(Command::SkipTo(agreed_ms(link, &voters).await?));
+            known_ms
+        }
+    };
+    let began = Instant::now();
+    log.propose(Proposal::V2 { now_ms, commands }).await?;
+    let took_ms = LEASH_MS.min(began.elapsed().as_millis() as u64);
+    let clock = Clock::at(logged_ms()?.saturating_add(took_ms));
+    Some(match is_alone {
+        true => Timekeeper::alone(clock),
+        false => Timekeeper::new(clock),
+    })
+}
+
 /// Returns once a proposal has failed, or another has led meanwhile.
-async fn lead(
+async fn lead(log: &Log, link: &Link, current: &watch::Sender<Option<Arc<Term>>>) -> Option<()> {
+    let (election, epoch) = (log.status().borrow().term, ClusterEpoch(random()));
+    let time = begin(log, link, epoch).await?;
+    let (queue, arrivals) = mpsc::channel(MAX_WAITING);
+    let pace = log.glance(|state, _| Pace::of(state)).ok()?;
+    let term = Arc::new(Term::new(epoch, time, pace, queue));
+    current.send_replace(Some(term.clone()));
+    tokio::select! {
+        biased;
+        ended = timekeeping::keep(&term.time, log, link), if log.consensus().is_some() => ended,
+        ended = decide(log, &term, election, arrivals) => ended,
+    }
+}
+
+/// Proposes what is asked and planned, for as long as the `term` that `election` has begun lasts.
+async fn decide(
     log: &Log,
-    mut clock: Clock,
-    skip: Option<Command>,
-    current: &watch::Sender<Option<Arc<Term>>>,
+    term: &Term,
+    election: u64,
+    mut arrivals: mpsc::Receiver<Waiting>,
 ) -> Option<()> {
     let propose = async |now_ms, commands| {
-        let proposal = Proposal::V1 { now_ms, commands };
+        let proposal = Proposal::V2 { now_ms, commands };
         log.propose(proposal).await
     };
-    let (status, view, epoch) = (log.status(), log.local(), ClusterEpoch(random()));
-    let election = status.borrow().term;
-    let first = [Command::BeginEpoch(epoch)].into_iter().chain(skip);
-    propose(clock.now_ms(), first.collect()).await?;
-    clock.advance(log.glance(|state, _| state.now_ms()).ok()?);
-    let (queue, mut arrivals) = mpsc::channel(MAX_WAITING);
-    let pace = log.glance(|state, _| Pace::of(state)).ok()?;
-    let term = Arc::new(Term::new(epoch, clock, pace, queue));
-    current.send_replace(Some(term.clone()));
-
+    let (status, view) = (log.status(), log.local());
+    let still_leads = |it: &Ref<Status>| (&it.role, it.term) == (&Role::Leader, election);
     let mut events = log.glance(|state, _| Events::after(state)).ok()?;
     let mut wish = (Vec::new(), Instant::now());
     let (mut next_plan, mut urgent) = (Instant::now(), Vec::new());
@@ -112,15 +135,17 @@ async fn lead(
     let mut took = Duration::ZERO;
     loop {
         let waiting = gather(&mut arrivals, urgent.is_empty().then_some(next_plan)).await;
+        // A job that began while the time stood still would lose all that is then skipped.
+        while term.time.lock().running_ms().is_none() {
+            Some(status.borrow()).filter(still_leads)?;
+            sleep(STANDSTILL_GAP).await;
+        }
         let mut successor = None;
         let (batch, is_tick_due) = {
-            let voters = Some(status.borrow())
-                .filter(|it| (&it.role, it.term) == (&Role::Leader, election))?
-                .voters
-                .clone();
+            let voters = Some(status.borrow()).filter(still_leads)?.voters.clone();
             let view = view.borrow();
             let (state, now_ms) = (&view.as_ref()?.state.0, term.now_ms());
-            let mut batch = Batch::of(state, &term, waiting);
+            let mut batch = Batch::of(state, term, waiting);
             let is_plan_due = next_plan <= Instant::now();
             if is_plan_due {
                 next_plan = Instant::now() + term.pace().plan_gap();
@@ -141,7 +166,7 @@ async fn lead(
                     |name: &str| state.node_named(name).is_some_and(|it| !term.doubts(it));
                 let progress = log.consensus()?.progress();
                 term.stalls.lock().note(&progress, is_heard);
-                let mut wanted = next_voters(state, &voters, &term);
+                let mut wanted = next_voters(state, &voters, term);
                 // A node that has just died still counts as up.
                 let answers = |it: &&Peer| is_heard(split_contact(&it.address).0);
                 if wanted != wish.0 {

@@ -26,6 +26,7 @@ mod promises;
 mod search;
 mod stalls;
 mod term;
+mod timekeeping;
 
 pub use controller::Controller;
 pub use link::Link;

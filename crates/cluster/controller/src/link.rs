@@ -1,6 +1,6 @@
 //! Reaches control's leader, whichever node that is.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use crate::clock::Clock;
 use crate::machine::{peer_of, split_contact};
-use crate::message::{Answer, Beat, Error, Overview, Recency, Reply, Request};
+use crate::message::{Answer, Error, Overview, Recency, Reply, Request};
 use crate::pace::Pace;
 use crate::search::{Poll, Search};
 
@@ -48,6 +48,8 @@ pub struct Link {
     /// The likeliest leader comes first.
     learnt: Mutex<Vec<String>>,
     clock: Mutex<Option<Clock>>,
+    /// The time in a leader's last answer.
+    told_ms: AtomicU64,
     /// About how many nodes the cluster has.
     nodes: AtomicUsize,
     /// See [`Link::expecting`].
@@ -76,6 +78,7 @@ impl Link {
             first: addresses,
             learnt: Mutex::new(Vec::new()),
             clock: Mutex::new(None),
+            told_ms: 0.into(),
             least_machines: 0,
         }
     }
@@ -109,6 +112,11 @@ impl Link {
         self.clock.lock().map(Clock::now_ms)
     }
 
+    /// The last time that a leader has told it, which owes nothing to this machine's clock.
+    pub(crate) fn told_ms(&self) -> u64 {
+        self.told_ms.load(Relaxed)
+    }
+
     /// Asks one node what any can answer. The caller sets the timeout.
     pub(crate) async fn ask_once(&self, contact: &str, request: &Request) -> Option<Answer> {
         let reply = self.send(contact, request.to_bytes()).await?;
@@ -131,6 +139,7 @@ impl Link {
     /// Takes a reading that may be as `old` as its call. Only one that cannot be just late sets the count back.
     fn hear_time(&self, reading_ms: u64, old: Duration) {
         let latest_ms = reading_ms.saturating_add((old + Pace::LEAST_HEDGE).as_millis() as u64);
+        self.told_ms.store(reading_ms, Relaxed);
         match self.clock.lock().get_or_insert(Clock::at(reading_ms)) {
             clock if clock.now_ms() > latest_ms => *clock = Clock::at(reading_ms),
             clock => clock.advance(reading_ms),
@@ -139,17 +148,7 @@ impl Link {
 
     /// Asks until a leader answers. The caller sets the timeout.
     pub async fn ask(&self, request: &Request) -> Result<Answer, Error> {
-        let bytes = &|| match request {
-            Request::Beat(beat) => {
-                let now_ms = self.clock.lock().map(Clock::now_ms);
-                Request::Beat(Beat {
-                    now_ms,
-                    ..beat.clone()
-                })
-                .to_bytes()
-            }
-            _ => request.to_bytes(),
-        };
+        let bytes = &|| request.to_bytes();
         let pace = Pace(self.nodes.load(Relaxed));
         // Only a command begins so, and there are too few of those to flood anyone.
         let is_command = matches!(request, Request::Overview | Request::Job(_) | Request::Jobs);
@@ -301,6 +300,14 @@ impl Link {
     pub async fn job(&self, id: &str) -> Result<(JobKey, Job), Error> {
         match self.ask(&Request::Job(id.into())).await? {
             Answer::Job(key, job) => Ok((key, *job)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The circuits of `job`, even if it is hidden.
+    pub async fn circuits(&self, job: JobKey) -> Result<Vec<regraft_control::Circuit>, Error> {
+        match self.ask(&Request::Circuits(job)).await? {
+            Answer::Circuits(circuits) => Ok(circuits),
             _ => Err(unexpected()),
         }
     }

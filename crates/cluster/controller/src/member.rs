@@ -54,6 +54,17 @@ impl Reporter {
             order,
         }
     }
+
+    /// The command that says that a replica waits for its peers in vain, with a log that they could copy.
+    pub fn volunteer(&self, group: GroupId, seat: Seat, generation: u32) -> Command {
+        let order = (self.start, self.count.fetch_add(1, Relaxed));
+        Command::Volunteer {
+            group,
+            seat,
+            generation,
+            order,
+        }
+    }
 }
 
 /// See the module.
@@ -162,7 +173,6 @@ impl Member {
             } else {
                 recency
             },
-            now_ms: None,
         });
         let Answer::Orders(orders) = self.link.ask(&request).await? else {
             return Err(unexpected());

@@ -45,8 +45,6 @@ pub struct Beat {
     pub is_first: bool,
     /// How recent they must be.
     pub recency: Recency,
-    /// Its count of the cluster's time, which its link fills in.
-    pub now_ms: Option<u64>,
 }
 
 /// A request. Each is safe to repeat.
@@ -90,10 +88,14 @@ pub enum Request {
     Link(NodeId, bool),
     /// For such a test. Any node answers this and the next.
     Ballast(Vec<u8>),
-    /// What is the cluster's time, by its time of day?
+    /// What is the cluster's time, by its own clocks?
     Time,
     /// Pass this encoded request on to the leader, which the caller cannot reach. Any voter does.
     Relay(Vec<u8>),
+    /// For how long has it run? Any node answers.
+    Uptime,
+    /// What are this job's circuits, even if it is hidden?
+    Circuits(JobKey),
 }
 
 impl Request {
@@ -194,6 +196,10 @@ pub enum Answer {
     Noted,
     /// To [`Request::Time`].
     Time(Option<u64>),
+    /// To [`Request::Uptime`].
+    Uptime(crate::timekeeping::Uptime),
+    /// To [`Request::Circuits`].
+    Circuits(Vec<regraft_control::Circuit>),
 }
 
 /// Why there is no answer.
@@ -217,7 +223,7 @@ pub struct Reply {
     pub answer: Result<Answer, Error>,
     /// Where else to ask: the leader that it knows of, and then the voters.
     pub addresses: Vec<String>,
-    /// The cluster's time, if it leads.
+    /// The cluster's time, if it leads and its voters bear that out.
     pub now_ms: Option<u64>,
     /// On how many machines its state has storing members, counted up to three.
     pub machines: usize,

@@ -9,13 +9,13 @@ use regraft_runtime::time::Instant;
 use regraft_store::SAVED_COPIES;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::clock::Clock;
 use crate::leader::Waiting;
 use crate::link_tests::LinkTests;
 use crate::message::Activity;
 use crate::pace::Pace;
 use crate::promises::Promised;
 use crate::stalls::Stalls;
+use crate::timekeeping::Timekeeper;
 
 /// What a node has said of its workers counts until it is so late.
 const ACTIVITY_GRACE: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ const ACTIVITY_GRACE: Duration = Duration::from_secs(2);
 pub(crate) struct Term {
     pub epoch: ClusterEpoch,
     began: Instant,
-    pub clock: Mutex<Clock>,
+    pub time: Mutex<Timekeeper>,
     pub planner: Mutex<Planner>,
     pub board: Mutex<Board>,
     pub pace: Mutex<Pace>,
@@ -41,15 +41,15 @@ pub(crate) struct Term {
 impl Term {
     pub fn new(
         epoch: ClusterEpoch,
-        clock: Clock,
+        mut time: Timekeeper,
         pace: Pace,
         queue: mpsc::Sender<Waiting>,
     ) -> Self {
         Self {
             epoch,
             began: Instant::now(),
-            clock: Mutex::new(clock),
-            planner: Mutex::new(Planner::new(clock.now_ms())),
+            planner: Mutex::new(Planner::new(time.now_ms())),
+            time: Mutex::new(time),
             board: Mutex::default(),
             pace: Mutex::new(pace),
             links: watch::Sender::default(),
@@ -62,7 +62,7 @@ impl Term {
     }
 
     pub fn now_ms(&self) -> u64 {
-        self.clock.lock().now_ms()
+        self.time.lock().now_ms()
     }
 
     pub fn pace(&self) -> Pace {

@@ -3,6 +3,7 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod acl;
 mod disk;
 mod lock;
 mod part;
@@ -113,7 +114,7 @@ pub struct Staged {
     /// Made at the first write, and closed between writes: a job can have thousands.
     part: Option<Part>,
     path: PathBuf,
-    /// The file whose mode and group it takes, if there is one.
+    /// The file whose mode, group and ACL it takes, if there is one.
     model: PathBuf,
 }
 
@@ -210,6 +211,10 @@ impl Staged {
                 && fchown(&file, None, Some(model.gid())).is_err()
             {
                 // Those rights were meant for another group.
+                mode &= !0o070;
+            }
+            if acl::copy(&self.model, &file).is_err() {
+                // Those bits may be the most that an ACL gave to anyone, and not the group's own.
                 mode &= !0o070;
             }
             // Some file systems have one mode for all files, and refuse to be told.

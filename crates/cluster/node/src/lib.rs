@@ -20,7 +20,7 @@ pub mod testing;
 mod transport;
 
 pub use bytes::Bytes;
-pub use client::{Borrowed, Client};
+pub use client::{Borrowed, Client, Vouched, VouchedBest, have_seats_moved};
 pub use cluster::{
     Address, Cluster, ClusterError, DEFAULT_PORT, MAX_NODES, Member, NodeName, parse_hosts,
     storing_machines,

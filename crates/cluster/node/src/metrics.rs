@@ -30,18 +30,18 @@ pub(crate) async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     pages: Pages,
 ) -> io::Result<()> {
-    let respond = hyper::service::service_fn(|request| {
+    let respond = hyper::service::service_fn(|request| async move {
         let plain = |status, words: &str| Response::builder().status(status).body(words.to_owned());
-        std::future::ready(match request.uri().path() {
+        match request.uri().path() {
             "/healthz" => plain(StatusCode::OK, "ok\n"),
-            "/readyz" if host.status().is_ready() => plain(StatusCode::OK, "ready\n"),
+            "/readyz" if host.inspect().await.is_ready() => plain(StatusCode::OK, "ready\n"),
             "/readyz" => plain(StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
             "/metrics" if pages == Pages::All => Response::builder()
                 .header(CONTENT_TYPE, OPEN_METRICS)
-                .body(render(host.status())),
+                .body(render(host.inspect().await)),
             _ if pages == Pages::All => plain(StatusCode::NOT_FOUND, "try /metrics\n"),
             _ => plain(StatusCode::NOT_FOUND, "try /healthz or /readyz\n"),
-        })
+        }
     });
     hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

@@ -39,6 +39,8 @@ pub struct NodeStatus {
     pub doubtful: Option<GroupId>,
     /// Its replicas that have stopped, and why. They are not among `groups`.
     pub stopped: BTreeMap<GroupId, String>,
+    /// The logs of its former seats that it cannot read, and so cannot offer to their groups, and why.
+    pub unmerged: BTreeMap<GroupId, String>,
     /// Why its disk can take nothing more, if it is to store anything.
     pub disk_fault: Option<String>,
     /// What it has tried for some seconds, in vain.
@@ -52,6 +54,7 @@ impl NodeStatus {
     pub fn is_ready(&self) -> bool {
         self.joined
             && self.control.obstacle.is_none()
+            && self.control.log_fault.is_none()
             && self.hindrances.stall.is_none()
             && self.stopped.is_empty()
             && self.groups.iter().all(GroupStatus::is_caught_up)
@@ -89,6 +92,8 @@ impl NodeStatus {
 pub struct ControlStatus {
     /// Why it has had no orders since it started, unless it has.
     pub obstacle: Option<String>,
+    /// Why its own copy of the log was not seen on its disk just now, unless it was.
+    pub log_fault: Option<String>,
     /// Its picture of the log's voters.
     pub log: regraft_consensus::Status,
     /// Whether it has read its own disk. Until then the rest says nothing.

@@ -58,28 +58,57 @@ pub async fn delete_job(client: &Client, job: &str) {
     purge_job(client, job).await;
 }
 
-/// Has the deleted `job` purged, as a full disk would.
-pub async fn purge_job(client: &Client, job: &str) {
-    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(job).await else {
-        panic!("{job} is not hidden");
+/// Has the hidden job `id` purged, as full disks on all of its holders would.
+pub async fn purge_job(client: &Client, id: &str) {
+    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(id).await else {
+        panic!("{id} is not hidden");
     };
-    let overview = client.control().overview().await.expect("control answers");
     // No client's key may ask for that.
     let as_node = client.cluster().map(|cluster| {
         let network = Network::new(&cluster, Role::Node).expect("it has the nodes' key");
         let control = network.control.clone();
         Client::new(Connections::new(Some(network), control), None)
     });
-    apply(
-        as_node.as_ref().unwrap_or(client),
-        Command::Purge(job, Some(overview.nodes[0].0)),
-    )
-    .await;
+    let control = as_node.as_ref().unwrap_or(client).control();
+    // A job that only nodes had has no holders until it is adopted.
+    for _ in 0..300 {
+        let overview = control.overview().await.expect("control answers");
+        // A holder's word counts only while it is up, so those that are down are back for this one moment.
+        let down = Vec::from_iter(overview.nodes.iter().filter(|it| !it.1.is_up()));
+        let back = down
+            .iter()
+            .map(|it| Command::Mark(it.0, regraft_control::Condition::Up));
+        let gone = down.iter().map(|it| Command::Mark(it.0, it.1.condition));
+        let short = (overview.nodes.iter()).map(|it| Command::Short(job, it.0, 0));
+        let commands = Vec::from_iter(
+            [Command::Delete(job)]
+                .into_iter()
+                .chain(back)
+                .chain(short)
+                .chain(gone),
+        );
+        (control.propose(commands).await).expect("control answers");
+        let fate = control.fate(id).await;
+        if fate != Ok(regraft_control::Fate::Hidden(job)) {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    panic!("{id} is not purged");
 }
 
 async fn apply(client: &Client, command: Command) {
     let outcomes = client.control().propose(vec![command]).await;
     (outcomes.expect("control answers").remove(0)).expect("it is applied");
+}
+
+/// Does `edit` to the file `owner` of a stopped node's `data` folder, as if the node had always had that.
+pub fn edit_owner_file(data: &std::path::Path, edit: impl FnOnce()) {
+    let edit = || {
+        edit();
+        Ok(())
+    };
+    crate::host::membership::keeping_home(data, edit).expect("the folder has that file");
 }
 
 #[cfg(test)]

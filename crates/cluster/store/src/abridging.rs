@@ -23,7 +23,8 @@ pub(crate) struct Abridgement {
 
 #[derive(Default)]
 pub(crate) struct Abridging {
-    number: u32,
+    /// It never falls within a start.
+    pub number: u32,
     base: Vector,
     /// By seat.
     peers: [Peer; MAX_REPLICAS],

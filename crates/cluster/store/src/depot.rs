@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use crate::frame::{self, Frame};
@@ -35,13 +36,17 @@ impl Depot {
 
     /// The names of the files that `group` has asked for or brought.
     pub fn files_of(&self, group: GroupId) -> Vec<String> {
-        let own = self.users.iter().filter(|(_, user)| *user == Some(group));
-        own.map(|&(id, _)| file_name(id)).collect()
+        self.blobs_of(group).into_iter().map(file_name).collect()
     }
 
+    /// It takes a step for each blob, of which there are far fewer than users.
     pub fn blobs_of(&self, group: GroupId) -> Vec<BlobId> {
-        let own = self.users.iter().filter(|(_, user)| *user == Some(group));
-        own.map(|&(id, _)| id).collect()
+        let next = |&id: &BlobId| {
+            let last = (id, Some(GroupId([u8::MAX; 16])));
+            Some(self.users.range((Excluded(last), Unbounded)).next()?.0)
+        };
+        let blobs = std::iter::successors(self.users.first().map(|it| it.0), next);
+        Vec::from_iter(blobs.filter(|&id| self.users.contains(&(id, Some(group)))))
     }
 
     /// The blob `id`, if it is on disk and no more than one bit of it is damaged. It is kept
@@ -83,24 +88,14 @@ impl Depot {
         self.blobs.keys().copied()
     }
 
-    /// Writes again each blob in use whose file is damaged or gone.
-    pub fn scrub(&mut self) -> io::Result<()> {
+    /// Writes again each blob in use whose file is damaged or gone. `on_device` has it look past the cache too.
+    pub fn scrub(&mut self, on_device: bool) -> io::Result<()> {
         for (id, blob) in self.blobs.clone() {
             let mut file = self.file(id)?;
-            match Frame::read(&*file, &mut 0)? {
-                Some(frame) if frame.payload() == &*blob => _ = file.mend(0, frame.bytes())?,
-                _ => write(&mut *file, &blob)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Likewise for those that are gone or cut, without reading any.
-    pub fn restore(&mut self) -> io::Result<()> {
-        for (id, blob) in self.blobs.clone() {
-            let mut file = self.file(id)?;
-            if file.size() < (frame::HEADER_BYTES + blob.len()) as u64 {
-                write(&mut *file, &blob)?;
+            match Frame::read(&*file, &mut 0)?.filter(|it| it.payload() == &*blob) {
+                Some(frame) if on_device => _ = file.mend(0, frame.bytes())?,
+                Some(_) => {}
+                None => write(&mut *file, &blob)?,
             }
         }
         Ok(())

@@ -103,6 +103,14 @@ impl Folder {
     }
 }
 
+/// Opens the file at `path`, if there is one. It makes neither that nor its folder.
+pub fn open_existing(path: PathBuf) -> io::Result<Option<Box<dyn File>>> {
+    match fs::File::options().read(true).write(true).open(&path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        file => FolderFile::boxed(file?, Some(path)).map(Some),
+    }
+}
+
 /// Makes a folder that only its owner can enter.
 fn make_folder(path: &Path) -> io::Result<()> {
     let mut builder = fs::DirBuilder::new();

@@ -37,25 +37,26 @@ mod wire;
 pub use batch::{BATCH_WEIGHT, Batch, MAX_BATCH_WEIGHT};
 pub use closure::Closure;
 pub use config::{Config, Limits};
-pub use disk::{Disk, File, Folder, MemoryDisk};
+pub use disk::{Disk, File, Folder, MemoryDisk, open_existing};
 pub use generations::Generations;
 pub use halt::Halt;
 pub use history::Origin;
 pub use ids::{BlobId, ClusterTag, GroupId, MAX_REPLICAS, Seat, StartId, quorum};
 pub use libraries::Libraries;
-pub use log::{Adoption, CatalogueLog, FormerLog, catalogue_owner, first_seat};
+pub use log::{Adoption, CatalogueLog, FormerLog, catalogue_owner, check_frames, first_seat};
 pub use machines::{Machines, Neighbours, SAVED_COPIES};
 pub use memory::{Allowance, Memory, NoMemory, Reservation};
 pub use message::Message;
 pub use prover::{Proofs, Prover};
 pub use read::{Best, BestRead, better};
 pub use record::{MAX_BLOB_BYTES, Record, RecordId};
-pub use replica::{Output, Replica, Stats, Stop};
+pub use replica::{Bookmark, Output, Replica, Stats, Stop};
 pub use request::{
     BestAnswer, Cursor, Digest, Follow, Followed, Listed, Merge, Merges, Page, Receipt, Refusal,
     Request, Response, Token,
 };
 pub use root::{Input, Root};
+pub use roster::Standing;
 
 pub use wire::Wire;
 

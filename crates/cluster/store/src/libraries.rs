@@ -83,12 +83,12 @@ impl Libraries {
 
     /// Mends the files of the libraries that are in use.
     pub fn scrub(&self) -> io::Result<()> {
-        self.depot().scrub()
+        self.depot().scrub(true)
     }
 
-    /// Writes again those of the files that are gone. It does not wait for one that is being written.
+    /// Writes again those of the files that are gone or overwritten. It does not wait for one that is being written.
     pub fn restore(&self) -> io::Result<()> {
-        (self.depot.try_lock()).map_or(Ok(()), |mut depot| depot.restore())
+        (self.depot.try_lock()).map_or(Ok(()), |mut depot| depot.scrub(false))
     }
 
     /// The names of the files that `group` has asked for since the start.

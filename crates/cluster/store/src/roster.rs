@@ -46,6 +46,19 @@ pub struct Heard {
     pub target: Option<Status>,
 }
 
+/// How far one start of a replica has got.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Standing {
+    /// Its disk [is new](Status::is_new).
+    New,
+    /// Its disk may be old.
+    Restarted,
+    /// It [acknowledges](Status::acknowledges), and may lack what one peer has.
+    Stale,
+    /// It [has caught up](Status::caught_up).
+    CaughtUp,
+}
+
 impl Roster {
     /// Begins a start in a group on `machines`, with `held` read from a disk that may be old.
     pub fn new(me: Stream, machines: Machines, mut held: Vector) -> Self {
@@ -224,6 +237,27 @@ impl Roster {
     pub fn succeed(&mut self, survivors: &[Seat]) {
         let others = survivors.iter().filter(|&&seat| seat != self.me.seat);
         self.survivors = Some(others.fold(0, |all, seat| all | 1 << seat.0));
+    }
+
+    /// How far this start has got.
+    pub fn standing(&self) -> Standing {
+        match &self.own {
+            own if own.caught_up => Standing::CaughtUp,
+            own if own.acknowledges => Standing::Stale,
+            own if own.is_new => Standing::New,
+            _ => Standing::Restarted,
+        }
+    }
+
+    /// Declares that the last start on this seat had this `standing` and these entries, and that only the
+    /// generations have risen since. It counts for nothing if the disk has lost one of those.
+    pub fn carry_on(&mut self, standing: Standing, held: &Vector) {
+        match standing {
+            _ if !self.held.holds_all(held) => {}
+            Standing::CaughtUp => self.succeed(&[]),
+            Standing::Stale => self.own.acknowledges = true,
+            Standing::New | Standing::Restarted => {}
+        }
     }
 
     /// Lets the replica acknowledge once it has copied from all peers but one. What it then

@@ -79,6 +79,11 @@ pub enum ProofError {
     /// The proof names another library.
     #[error("the proof was made with another rule library")]
     OtherLibrary,
+    /// The output has an angle that its readers take for another.
+    #[error(
+        "the output adds to an angle so large that its readers round the sum; optimise it again"
+    )]
+    RoundedAngle,
     /// The proof names another input.
     #[error("the proof was made for another input")]
     OtherInput,

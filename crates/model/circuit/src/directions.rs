@@ -91,6 +91,25 @@ impl Directions {
         self
     }
 
+    /// Adds these `lacking` ones, even if that leaves a pair with none.
+    pub fn without(mut self, lacking: impl IntoIterator<Item = [u32; 2]>) -> Directions {
+        self.lacking.extend(lacking);
+        self
+    }
+
+    /// Whether some pair lacks both.
+    pub fn closes_a_pair(&self) -> bool {
+        self.lacking.iter().any(|&[a, b]| self.lacks([b, a]))
+    }
+
+    /// The same, but such a pair has both.
+    pub fn reopened(&self) -> Directions {
+        let lacking = self.lacking.iter().copied();
+        Directions {
+            lacking: lacking.filter(|&[a, b]| !self.lacks([b, a])).collect(),
+        }
+    }
+
     /// Those of the pairs of `map`.
     pub(crate) fn within(&self, map: &Coupling) -> Directions {
         let lacking = self.lacking.iter().copied();

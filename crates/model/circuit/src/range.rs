@@ -15,11 +15,11 @@ pub enum OutOfRange {
 }
 
 impl Angle {
-    /// Its value from -π to π, unless it depends on a symbol.
+    /// Its value from -π to π, unless it depends on a symbol or is so large that readers would round the difference.
     pub fn to_principal_real(&self) -> Real {
         let real = self.to_real();
         match (real.approximate() / TAU).round_ties_even() as i64 {
-            turns if turns == 0 || !self.is_constant() => real,
+            turns if turns == 0 || !self.is_constant() || self.is_too_large_to_fold() => real,
             turns => &real + &Real::pi_times(Rational::scaled(-i128::from(turns), 1, 0)),
         }
     }
@@ -31,9 +31,11 @@ fn rounding(radians: f64) -> f64 {
 }
 
 impl GateSet {
-    /// How `op` misses its range, if it has one. An angle that depends on a symbol cannot be judged.
+    /// How `op` misses its range, if it has one. An angle that depends on a symbol cannot be judged, nor can
+    /// one that is too large to fold.
     pub fn out_of_range(&self, op: &Op) -> Option<OutOfRange> {
         (self.has_range(op.kind) && op.angle.is_constant()).then_some(())?;
+        (!op.angle.is_too_large_to_fold()).then_some(())?;
         let radians = op.angle.radians();
         let principal = radians - (radians / TAU).round() * TAU;
         let (miss, by) = match principal.abs() - FRAC_PI_2 {

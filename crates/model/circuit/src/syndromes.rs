@@ -34,10 +34,12 @@ mod steps;
 use axes::Interaction;
 use blocks::{Stretches, extraction_by_blocks};
 use qubit::{Qubit, couple_by};
+pub use routed::RoutedCode;
 use routed::rest_of_routed_codes;
 use signs::ancillas;
 use steps::{Step, each_step, pairs_at};
 
+use crate::fence::fence_for;
 use crate::simulate::matrix;
 use crate::{Circuit, DenseWires, Effects, GateSet, Gates, Held};
 
@@ -125,17 +127,25 @@ impl Held {
     }
 
     /// The two-qubit gates that extract syndromes in a `circuit` whose statements have these `effects`.
-    pub fn syndrome_extraction(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
+    pub fn syndrome_extraction(
+        circuit: &impl Gates,
+        gates: &GateSet,
+        (effects, sign): (&Effects, RoutedCode),
+    ) -> Held {
         if !effects.has_measurements() {
             return Held::default();
         }
         match narrowed(circuit) {
-            Some(narrow) => Self::extraction_in(&narrow, gates, effects),
-            None => Self::extraction_in(circuit, gates, effects),
+            Some(narrow) => Self::extraction_in(&narrow, gates, (effects, sign)),
+            None => Self::extraction_in(circuit, gates, (effects, sign)),
         }
     }
 
-    fn extraction_in(circuit: &impl Gates, gates: &GateSet, effects: &Effects) -> Held {
+    fn extraction_in(
+        circuit: &impl Gates,
+        gates: &GateSet,
+        (effects, sign): (&Effects, RoutedCode),
+    ) -> Held {
         let (mut positions, mut only_reset, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
         let mut stretches = Stretches::Many;
         let mut has_blocks = false;
@@ -160,7 +170,7 @@ impl Held {
         for follows_swaps in [false, true].into_iter().filter(|_| has_blocks) {
             let found;
             (found, swaps) =
-                extraction_by_blocks(circuit, gates, effects, stretches, follows_swaps);
+                extraction_by_blocks(circuit, gates, (effects, sign), stretches, follows_swaps);
             positions.extend(found);
         }
         let rising = |mut positions: Vec<u32>| {
@@ -172,7 +182,10 @@ impl Held {
         positions.extend(rest_of_routed_codes(circuit, &positions, &swaps));
         positions.extend(only_reset);
         let mut held = Vec::new();
-        pairs_at(circuit, &rising(positions), |at, _| held.push(at));
+        // A rotation by any other angle is no part of a check, and no fence can stand for it.
+        pairs_at(circuit, &rising(positions), |at, gate| {
+            held.extend(fence_for(&gate.op).map(|_| at))
+        });
         Held(held)
     }
 }

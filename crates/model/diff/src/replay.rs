@@ -94,7 +94,7 @@ pub(crate) struct Replay<'a> {
     pub nodes: Vec<Node>,
     edges: Vec<Edge>,
     pub applied: Vec<Applied>,
-    /// The steps that would have made an angle past its limits. Their groups are of no use.
+    /// The steps that would have made an angle past its limits, or a large sum. Their groups are of no use.
     pub oversized: Vec<u32>,
     angles: Vec<Angle>,
     /// What counts towards [`MAX_ANGLE_BYTES`].
@@ -359,11 +359,12 @@ impl<'a> Replay<'a> {
             }
             let listed = self.angles.len();
             let angle = self.eval(&pattern.angle, values);
-            if let Some(sum) = self.angles.get_mut(listed)
-                && !sum.is_within_limits()
+            if let Some(sum) = self.angles.get(listed)
+                && (!sum.is_within_limits()
+                    || sum.is_a_large_sum_of(values.iter().map(|&it| self.angle(it))))
             {
                 // A stand-in lets the other groups finish, and keeps later sums from growing.
-                *sum = Angle::from_turns(sum.shadow());
+                self.angles[listed] = Angle::from_turns(sum.shadow());
                 self.oversized.push(step);
             }
             // A long angle counts even if it is only moved, since the checker counts it for each gate.

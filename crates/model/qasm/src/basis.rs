@@ -33,6 +33,11 @@ impl Basis {
         }
     }
 
+    /// Whether each `cx` that a file lowers to stays as a fence, since these gates cannot express it.
+    pub fn keeps_cx(&self) -> bool {
+        !self.routes.has("cx")
+    }
+
     pub(crate) fn routes(&self) -> &Routes {
         &self.routes
     }

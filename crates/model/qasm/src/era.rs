@@ -19,9 +19,11 @@ pub enum Era {
     /// - Qibo's `cu3` is lowered.
     /// - All constants and bits are declared at the top.
     Second,
-    /// Up to 0.4.0: no block is a body, so each statement that has blocks is one fence. A file is still read so if
+    /// Up to 0.3.0: no block is a body, so each statement that has blocks is one fence. A file is still read so if
     /// its qubits are to be moved.
     Third,
+    /// 0.4.0: a subroutine is a body whoever calls it, and only a pragma of exactly three words makes a box verbatim.
+    Fourth,
     /// This release.
     #[default]
     Current,

@@ -18,8 +18,8 @@ use crate::statement::Statement;
 use crate::template::LowerError;
 use crate::words::words;
 
-/// Whether the kept statement `text` is a barrier.
-pub(crate) fn is_barrier(text: &str) -> bool {
+/// Whether the kept statement `text` has the form of a barrier. [`Conduct`](crate::conduct::Conduct) says what it does.
+pub(crate) fn begins_as_a_barrier(text: &str) -> bool {
     text.trim_start().starts_with("barrier") && words(text).next() == Some("barrier")
 }
 
@@ -86,7 +86,7 @@ impl Fences {
             let name = &gate.worded(Wording::Own).name;
             (*name != gate.name).then(|| name.clone())
         });
-        let (standard_length, is_barrier) = (text.len(), is_barrier(&text));
+        let (standard_length, is_barrier) = (text.len(), begins_as_a_barrier(&text));
         let length = |own: &Option<String>| own.as_ref().map_or(standard_length, String::len);
         let number = *(self.numbers.entry((text, own_names.collect()))).or_insert(next);
         match self.own_texts.get_mut(number) {

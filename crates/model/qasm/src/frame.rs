@@ -1,7 +1,9 @@
 //! Everything in a file that is not a library gate.
 
 mod bodies;
+mod calls;
 mod comparison;
+mod depth;
 pub(crate) mod devices;
 mod effects;
 mod encoding;
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::bodies::Bodies;
 pub(crate) use self::undefined::Undefined;
+use crate::branches::Uses;
 use crate::dialect::{Dialect, Preamble};
 use crate::kept_gates::KeptGates;
 use crate::pairs::Pairs;
@@ -101,8 +104,11 @@ pub(crate) struct Manner {
     pub preamble: Preamble,
     /// The positions of the declarations that the dialect has built in.
     pub unwritten: Vec<u32>,
-    /// For readers that leave out a qubit with no gate: the qubits that had one, and have no kept one.
+    /// For readers that leave out a qubit with no gate: the qubits that had one that always runs, and have no such
+    /// kept one.
     pub busy: Vec<u32>,
+    /// For those readers, where else it has gates.
+    pub uses: Unstored<Uses>,
     /// The other operands of the file's gates that have a `gphase`. Braket's simulator counts those
     /// too, and its circuits do not.
     pub phased: Vec<u32>,
@@ -133,6 +139,18 @@ impl PartialEq for OwnNames {
 }
 
 impl Eq for OwnNames {}
+
+/// What only reading the file tells. A frame equals what it is stored as.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Unstored<T>(pub T);
+
+impl<T> PartialEq for Unstored<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl<T> Eq for Unstored<T> {}
 
 impl Frame {
     /// The frame of an OpenQASM 2 file with one register, `q`, and no fences. Only suits a gate set
@@ -169,7 +187,10 @@ impl Frame {
 
     /// The qubits that a result gives a gate that does nothing, if it has no other for them.
     pub fn busy_qubits(&self) -> impl Iterator<Item = u32> {
-        (self.manner.busy.iter().chain(&self.manner.phased)).copied()
+        let (manner, qubits) = (&self.manner, self.qubits());
+        let in_branches = manner.uses.0.in_doubt().map(|it| it.1);
+        let always = manner.busy.iter().chain(&manner.phased).copied();
+        always.chain(in_branches.filter(move |&it| it < qubits))
     }
 
     /// What the file calls `wire`, such as `q[3]`.

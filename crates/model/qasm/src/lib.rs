@@ -21,6 +21,8 @@ mod alike;
 mod audit;
 mod basis;
 mod body;
+mod branches;
+mod conduct;
 mod definition;
 mod dialect;
 mod equivalence;
@@ -53,6 +55,7 @@ mod relocate;
 mod routes;
 mod runs;
 mod scope;
+mod shallow;
 mod spelling;
 mod split;
 mod standard;
@@ -85,6 +88,7 @@ pub use read::{
     read_qasm_with_phase, read_with_vocabulary, written_extent,
 };
 pub use relocate::{Immovable, Movable, Relocation};
+pub use shallow::{before_shallow_seals, kept_blocks, with_shallow_seals};
 pub use version::Version;
 pub use vocabulary::Vocabulary;
 pub use writer::write_qasm;

@@ -127,7 +127,9 @@ impl Template {
         arguments: &[Real],
         wires: &[u32],
     ) -> Result<(), LowerError> {
-        if self.kept_gates.has(gate) {
+        // Readers take such a sum for another angle than its exact value.
+        let is_rounded = !wires.is_empty() && arguments.iter().any(Real::has_huge_parts);
+        if self.kept_gates.has(gate) || would_be_rounded(gate, arguments) || is_rounded {
             return self.keep(gate, arguments, wires);
         }
         if gate_set.gives_outline && mark(gate, wires, gate_set, &mut self.gates) {
@@ -188,6 +190,11 @@ impl Template {
     }
 }
 
+/// Whether the definition of `gate` would add to a huge angle, as that of a standard gate with several angles does.
+fn would_be_rounded(gate: &Definition, arguments: &[Real]) -> bool {
+    gate.origin != Origin::File && arguments.len() > 1 && arguments.iter().any(Real::is_huge)
+}
+
 /// A call, under the modifiers of the calls that enclose it.
 #[derive(Clone)]
 struct Modified<'a> {
@@ -227,6 +234,9 @@ impl Modified<'_> {
                 ..*self
             };
             return plain.expand(template, gate_set);
+        }
+        if would_be_rounded(gate, self.arguments) {
+            return self.keep(template);
         }
         let may_open = match gate.origin {
             Origin::File => true,

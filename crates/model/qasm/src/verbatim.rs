@@ -14,14 +14,19 @@ pub(crate) mod loops;
 mod names;
 mod parameters;
 mod placing;
+pub(crate) mod seals;
+mod sure;
 mod tokens;
 
 use std::sync::Arc;
 
-use self::bodies::{Bodies, is_timed};
+use self::bodies::Bodies;
 use self::lookahead::has_operands;
-use self::loops::{Loops, range_of_type};
+use self::loops::{Loops, Values, range_of_type};
 use self::parameters::Parameters;
+use self::seals::Seals;
+use self::sure::Sure;
+use crate::conduct::{Skips, may_ask_for_verbatim};
 use crate::dialect::Dialect;
 use crate::error::Result;
 use crate::integers::Integers;
@@ -48,6 +53,8 @@ pub(crate) struct Copy<'a> {
     pub declared: Option<&'a str>,
     /// Whether it names something that a result does not have at its top.
     pub needs_its_place: bool,
+    /// Wires on which it [surely](sure) runs a gate.
+    pub busy: Vec<u32>,
 }
 
 /// Copies one statement.
@@ -61,11 +68,13 @@ pub(crate) struct Copier<'r, 'a> {
     /// What has been copied since the last part of the `bodies`.
     copy: Statement,
     bodies: Bodies<'a>,
+    seals: &'r mut Seals<'a>,
     defined: Option<&'a str>,
     called: Vec<(&'a str, u64)>,
     declared: Option<&'a str>,
     needs_its_place: bool,
     loops: Loops<'a>,
+    sure: Sure,
     /// Those of the subroutine that this is inside. They may have the names of registers.
     parameters: Option<Parameters<'a>>,
 }
@@ -77,7 +86,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         namespace: &'r mut Namespace<'a>,
         pairs: &'r mut PairFinder,
         (integers, dialect): (&'r mut Integers<'a>, Dialect),
-        bodies: Bodies<'a>,
+        (bodies, seals): (Bodies<'a>, &'r mut Seals<'a>),
     ) -> Self {
         Copier {
             registers,
@@ -88,11 +97,13 @@ impl<'r, 'a> Copier<'r, 'a> {
             dialect,
             copy: Statement::default(),
             bodies,
+            seals,
             defined: None,
             called: Vec::new(),
             declared: None,
             needs_its_place: false,
             loops: Loops::default(),
+            sure: Sure::default(),
             parameters: None,
         }
     }
@@ -107,12 +118,14 @@ impl<'r, 'a> Copier<'r, 'a> {
             called: self.called,
             declared: self.declared,
             needs_its_place: self.needs_its_place,
+            busy: self.sure.qubits,
         })
     }
 
     /// Copies a statement that is no part of another's text.
     fn whole_statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         self.copy.operands.push(Operand::Wire(VARIABLES));
+        self.bodies.may_not_run = false;
         self.statement(cursor)?;
         self.copy.text.truncate(self.copy.text.trim_end().len());
         Ok(())
@@ -121,6 +134,11 @@ impl<'r, 'a> Copier<'r, 'a> {
     /// How often the next statement runs, going by the loops around it whose values are known.
     fn times(&self) -> u64 {
         self.loops.turns() as u64
+    }
+
+    /// The subroutine that this is inside.
+    fn caller(&self) -> Option<&'a str> {
+        self.defined.filter(|_| self.parameters.is_some())
     }
 
     /// Runs `inner` in a scope of its own.
@@ -140,7 +158,10 @@ impl<'r, 'a> Copier<'r, 'a> {
     }
 
     fn statement(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
-        cursor.nested(|cursor| self.statement_by_its_first_word(cursor))
+        let outer = self.sure.is_conditioned;
+        let outcome = cursor.nested(|cursor| self.statement_by_its_first_word(cursor));
+        self.sure.is_conditioned = outer;
+        outcome
     }
 
     fn statement_by_its_first_word(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
@@ -163,9 +184,14 @@ impl<'r, 'a> Copier<'r, 'a> {
             _ if cursor.version == Version::Two => self.simple(cursor),
             "ctrl" | "negctrl" | "inv" | "pow" => self.call(cursor),
             "{" if self.is_a_body(cursor) => self.body(cursor),
-            "{" => self.sealed(|copier| copier.block(cursor)),
+            "{" => self.without_bodies(|copier| copier.block(cursor)),
             "#" | "pragma" => self.pragma(cursor),
-            "box" if is_timed(cursor.clone()) => self.sealed(|copier| copier.headed(cursor)),
+            "box"
+                if std::mem::take(&mut self.seals.awaits_a_box)
+                    || self.is_timed(cursor.clone()) =>
+            {
+                self.sealed(|copier| copier.headed(cursor))
+            }
             "switch" | "box" | "case" | "default" => self.headed(cursor),
             "while" => self.firmly_scoped(|copier| copier.headed(cursor)),
             "for" => self.firmly_scoped(|copier| copier.for_loop(cursor)),
@@ -210,6 +236,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         } else if !is_among(VERBS, word) && !self.is_classical(cursor) {
             return Err(cursor.refuse(format!("unknown gate `{word}`")));
         }
+        self.sure.may_be_skipped |= Skips::of(word) > Skips::Nothing;
         // A loop's variable may be assigned to, and a subroutine may be called as a gate is.
         let has_qubits = self.namespace.is_subroutine(word) && has_operands(cursor.clone());
         self.pairs.pairs.has_unknown |= self.loops.has(word) || has_qubits;
@@ -230,6 +257,9 @@ impl<'r, 'a> Copier<'r, 'a> {
     }
 
     fn pause(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
+        if cursor.text() == "delay" {
+            self.seals.note_delay(self.caller());
+        }
         self.take(cursor)?;
         if cursor.peek() == Token::OpenSquare {
             self.item(cursor)?;
@@ -244,6 +274,7 @@ impl<'r, 'a> Copier<'r, 'a> {
         self.headed(cursor)?;
         if cursor.text() == "else" {
             self.take(cursor)?;
+            self.note_condition();
             self.scoped(|copier| copier.statement(cursor))?;
         }
         Ok(())
@@ -253,6 +284,9 @@ impl<'r, 'a> Copier<'r, 'a> {
     fn headed(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let has_cases = cursor.text() == "switch";
         let has_condition = has_cases || matches!(cursor.text(), "if" | "while");
+        if cursor.text() != "box" {
+            self.note_condition();
+        }
         self.take(cursor)?;
         match (has_condition, cursor.peek()) {
             (true, Token::OpenRound) => self.item(cursor)?,
@@ -277,6 +311,9 @@ impl<'r, 'a> Copier<'r, 'a> {
         let values = range.and_then(|range| {
             (self.loops).values_inside(cursor, range, self.namespace, self.pairs)
         });
+        if (values.as_ref()).is_none_or(|it| it.turns() == 0 || matches!(it, Values::ByTurn(_))) {
+            self.note_condition();
+        }
         let is_named = cursor.peek() == Token::Name;
         self.item(cursor)?;
         if is_named && cursor.peek() == Token::OpenSquare {
@@ -294,9 +331,11 @@ impl<'r, 'a> Copier<'r, 'a> {
         let name = cursor.text();
         self.declare(cursor, Role::Subroutine)?;
         self.defined = self.defined.or(Some(name));
+        self.bodies.may_not_run = true;
         let parameters = Parameters::read(cursor.clone(), &|name| self.namespace.meaning(name));
         self.pairs.pairs.has_unknown |= parameters.is_none();
         let outer = self.parameters.replace(parameters.unwrap_or_default());
+        self.sure.qubits.clear();
         let mut depth = 0;
         while cursor.peek() != Token::OpenCurly {
             let (token, word) = (cursor.peek(), cursor.text());
@@ -310,7 +349,15 @@ impl<'r, 'a> Copier<'r, 'a> {
         }
         self.block_of_a_subroutine(cursor)?;
         let own = std::mem::replace(&mut self.parameters, outer).unwrap_or_default();
-        (self.pairs.subroutines).insert(name.to_owned(), Arc::new(own.into_subroutine()));
+        let first_formal = (self.bodies.formals.as_ref()).map(|_| self.bodies.earlier_formals);
+        let mut busy = std::mem::take(&mut self.sure.qubits);
+        busy.sort_unstable();
+        busy.dedup();
+        if let Some(first) = first_formal {
+            self.sure.qubits = busy.iter().map(|it| VARIABLES + 1 + first + it).collect();
+        }
+        let own = Arc::new(own.into_subroutine(first_formal, busy));
+        self.pairs.subroutines.insert(name.to_owned(), own);
         Ok(())
     }
 
@@ -356,7 +403,13 @@ impl<'r, 'a> Copier<'r, 'a> {
         ) {
             (true, "box") => self.sealed(|copier| copier.statement(cursor)),
             (true, _) => Err(cursor.unexpected("the `box` that is to be verbatim")),
-            (false, _) => Ok(()),
+            (false, next) => {
+                if may_ask_for_verbatim(line) && !self.seals.is_shallow {
+                    self.seals.awaits_a_box = next == "box";
+                    self.seals.may_be_anywhere |= next != "box";
+                }
+                Ok(())
+            }
         }
     }
 

@@ -58,9 +58,17 @@ fn write_in_order(
     out: &mut impl Write,
 ) -> io::Result<()> {
     let frame = &*with_own_names(frame, circuit, gate_set);
-    let body = Body::new(frame, circuit);
+    let mut body = Body::new(frame, circuit);
     let declarations = Declarations::new(frame, circuit);
     let qubits = QubitNames::new(frame, circuit);
+    let idle = IdleCalls::new(frame, circuit);
+    if !idle.in_branches.is_empty() {
+        let identity = spelling(frame, "id");
+        body.begin_branches_with(circuit, |branch| {
+            let own = idle.in_branches.range((branch, 0)..(branch + 1, 0));
+            String::from_iter(own.map(|it| format!("\n{identity} {};", qubits.spell(it.1))))
+        });
+    }
     let spellings = Vec::from_iter(
         gate_set
             .kinds()
@@ -77,7 +85,7 @@ fn write_in_order(
         text: Vec::new(),
     };
     let mut first = writer();
-    first.header(circuit)?;
+    first.header(circuit, idle)?;
     out.write_all(&first.text)?;
     // Each core keeps one writer, with its memory and its angles, for a piece of every round.
     let [least, most] = PIECE_GATES;
@@ -174,7 +182,7 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn header(&mut self, circuit: &impl Gates) -> io::Result<()> {
+    fn header(&mut self, circuit: &impl Gates, idle: IdleCalls) -> io::Result<()> {
         let version = self.frame.version;
         let number = if version == Version::Two { 2 } else { 3 };
         let minor = self.frame.findings.minor_version;
@@ -189,7 +197,6 @@ impl Writer<'_> {
         if !manner.kept_gates.is_empty() {
             writeln!(self.text, "{} {}", kept_gates::MARK, manner.kept_gates)?;
         }
-        let idle = IdleCalls::new(self.frame, circuit);
         let preamble = preamble(self.frame, circuit, self.gate_set, idle.has_identity);
         // Of a preamble's `rz` and a kept `rz_custom`, the first to be read gets the latter name.
         let (first, last) = match manner.preamble {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use crate::basis::Basis;
 use crate::era::Era;
 use crate::error::Result;
-use crate::frame::Program;
+use crate::frame::{Frame, Program};
 use crate::outline::{DIRECTED, LIKE_A_SWAP};
 use crate::read::slices::read_outline;
 
@@ -79,6 +79,18 @@ impl WrittenDirections {
     pub fn first_directed_gate_against(&self, directions: &Directions) -> Option<[u32; 2]> {
         let pairs = self.directed.iter().copied();
         pairs.filter(|&pair| directions.lacks(pair)).min()
+    }
+
+    /// The qubits of a gate against `directions` that the `lowered` file has as a fence, and that is only part of a swap.
+    pub fn first_kept_against(&self, directions: &Directions, lowered: &Frame) -> Option<[u32; 2]> {
+        let mut kept = (lowered.pairs_in_fences().known.iter()).map(|&(a, b)| [a, b]);
+        kept.find(|&pair| directions.lacks(pair) && !self.anywhere.contains(&pair))
+    }
+
+    /// Whether a gate outside the fences is written on these qubits in either order, and whether one that is not
+    /// symmetric is. Swaps and their like do not count.
+    pub fn gates_on(&self, [a, b]: [u32; 2]) -> [bool; 2] {
+        [&self.in_gates, &self.directed].map(|it| it.contains(&[a, b]) || it.contains(&[b, a]))
     }
 
     /// What the gates that are not symmetric show.

@@ -307,3 +307,23 @@ fn a_file_whose_bodies_would_have_too_many_wide_fences_has_none() {
     };
     assert!(has_bodies(2) && !has_bodies(5000));
 }
+
+#[test]
+fn a_call_is_as_deep_as_its_gates_are_on_its_qubits() {
+    let more = "qubit[4] r; qubit[2] s; def g(int n, qubit[2] c, qubit d) { cx c[0],c[1]; cx c[1],c[0]; f(c[0], d); }";
+    for (calls, depth) in [
+        ("", 0),
+        ("f(r[0], r[1]); f(r[2], r[3]);", 2),
+        ("f(r[0], r[1]); f(r[2], r[1]); cx r[2],r[3];", 5),
+        ("g(1, s, r[0]);", 4),
+        ("f(r[0], r[1]); g(1, s, r[0]); cx s[1],r[3];", 4),
+        (
+            "for int i in [0:9] { f(r[0], r[1]); cx r[2],r[3]; cx r[2],r[3]; }",
+            20,
+        ),
+        ("for int i in [0:1] { f(r[i], s[0]); }", 4),
+    ] {
+        let Program { circuit, frame } = program(&format!("{SUBROUTINE} {more} {calls}"));
+        assert_eq!(frame.two_qubit_depth_executed(&circuit), depth, "{calls}");
+    }
+}

@@ -303,3 +303,13 @@ fn a_swap_spreads_nothing_where_no_qubit_checks_a_parity() {
     let body = format!("cx d[0],a; swap d[0],d[1]; M a; {}", layers.repeat(4));
     assert_eq!(held(&body).len(), 1);
 }
+
+#[test]
+fn a_swap_spreads_nothing_where_a_qubit_with_other_work_checks_a_parity_by_chance() {
+    let layers = "ry(0.1) d[0]; cx d[0],d[1]; rz(0.3) d[1]; cx d[1],a; ry(0.2) a; cx a,d[0];";
+    let check = "reset a; cx d[0],a; cx d[1],a; M a; swap d[0],d[1];";
+    assert_eq!(held(&format!("{check} {}", layers.repeat(4))).len(), 2);
+    // Round after round is no chance.
+    let body = format!("{layers} {}", check.repeat(3));
+    assert_eq!(held(&body).len(), 18);
+}

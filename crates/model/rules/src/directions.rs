@@ -7,6 +7,9 @@
 //! 3. the order in which its symmetric gates are written, such as `cz`;
 //! 4. that of the gates in its fences;
 //! 5. with no map, the order in which its first swap is written.
+//!
+//! Two qubits of a subroutine come between the second and the third: they take the direction that the first two
+//! give the pairs which it is called on. If calls disagree, the pair is [closed](Directions::closes_a_pair).
 
 use regraft_circuit::{Angle, Circuit, Coupling, Directions, Gate, Gates, NO_WIRE, Op};
 use regraft_qasm::{Frame, Program, QasmError, WrittenDirections};
@@ -35,7 +38,8 @@ impl Library {
         let asymmetric = || gates.kinds().filter(|&kind| gates.is_asymmetric(kind));
         let can_turn = || self.reversals().next().is_some();
         // A swap in symmetric gates that no rule turns can only stay as it is lowered.
-        let written = match self.hides_directions() || asymmetric().next().is_some() || can_turn() {
+        let lowering_differs = self.hides_directions() || gates.keeps_cx();
+        let written = match lowering_differs || asymmetric().next().is_some() || can_turn() {
             true => WrittenDirections::read(source, gates, lowered.frame.era())?,
             false => WrittenDirections::of_lowered(lowered),
         };
@@ -52,7 +56,21 @@ impl Library {
         } else {
             listed.clone().and(&written.of_directed_gates())
         };
-        let kept = pairs.in_directions(&first.and(&written.of_all_gates()));
+        let has_directed_results = asymmetric().any(|kind| self.header.is_declared(kind));
+        let with_subroutines = |directions: &Directions, is_bound: bool| {
+            let against = lowered.frame.called_against(directions).map(|it| it[0]);
+            directions.clone().without(against.filter(|&pair| {
+                let [has_a_gate, has_a_direction] = written.gates_on(pair);
+                is_bound && !has_a_direction && (turns || !has_a_gate)
+            }))
+        };
+        let required = required.in_directions(&with_subroutines(
+            required.directions(),
+            has_directed_results,
+        ));
+        // A new result also has its symmetric gates in the map's order.
+        let called = with_subroutines(&first, has_directed_results || can_turn());
+        let kept = pairs.in_directions(&called.and(&written.of_all_gates()));
         let swaps = match turns {
             true => written.of_swaps(lowered),
             false => Directions::default(),

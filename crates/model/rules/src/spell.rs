@@ -380,12 +380,14 @@ impl<F: FnMut(Step, u32)> Speller<'_, F> {
         }
     }
 
-    /// Whether a two-qubit gate, once it is spelt, has a direction that the device may lack.
+    /// Whether a two-qubit gate, once it is spelt, has a direction that the device may lack. On a pair that lacks
+    /// both it is left, or it would be turned for ever.
     fn would_go_against(&self, gate: &Gate) -> bool {
         let [a, b] = gate.wires.map(|wire| self.wires.original(wire));
+        let (forth, back) = (self.directions.lacks([a, b]), self.directions.lacks([b, a]));
         match self.is_defined_reversed[usize::from(gate.op.kind.0)] {
-            true => self.directions.lacks([b, a]),
-            false => self.directions.lacks([a, b]),
+            true => back && !forth,
+            false => forth && !back,
         }
     }
 
@@ -459,7 +461,8 @@ impl<F: FnMut(Step, u32)> Trail<F> {
             // A gate that is only defined cannot stay, whatever its angle.
             let is_exempt = rule.left.len() == 1 || made.turns == 0 && made.terms.len() == 1;
             let has_t = |&(place, _): &(usize, i64)| is_t(&at(place).0.op.angle);
-            if !is_exempt && !angle.is_within_limits()
+            let terms = made.terms.iter().map(|&(place, _)| &at(place).0.op.angle);
+            if !is_exempt && (!angle.is_within_limits() || angle.is_a_large_sum_of(terms))
                 || made.terms.len() > 1 && is_t(&angle) && !made.terms.iter().any(has_t)
             {
                 self.due.truncate(due);

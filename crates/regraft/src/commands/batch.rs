@@ -129,8 +129,8 @@ fn load_library(path: &Path) -> anyhow::Result<Arc<Library>> {
     if let stages_off @ [_, ..] = &library.stages_off()[..] {
         let stages = super::rules::list_stages_off(stages_off);
         display::note(format_args!(
-            "warning: the library cannot support the whole search\n{}",
-            stages.trim_end()
+            "warning: the library cannot support the whole search\n  {}",
+            stages.trim_end().replace('\n', "\n  ")
         ));
     }
     Ok(library)
@@ -164,6 +164,7 @@ impl RecipeArgs {
             min_gain: self.min_gain.map(|it| it as u64),
             is_piece: false,
             keeps_blocks: false,
+            is_of_0_4_0: false,
         })
     }
 }

@@ -1,7 +1,7 @@
 //! `regraft cluster`.
 
 mod init;
-mod leaving;
+pub mod leaving;
 mod local;
 pub mod recover;
 

@@ -63,6 +63,7 @@ struct Circuit {
 #[derive(Deserialize)]
 struct Counts {
     two_qubit: u64,
+    two_qubit_executed: Option<u64>,
 }
 
 /// The two-qubit gates of one job's input and result.
@@ -70,6 +71,9 @@ struct Counts {
 struct Figures {
     before: u64,
     after: u64,
+    /// The same for one run, with loops and kept statements. A report of 0.3.0 or earlier lacks them.
+    #[serde(skip)]
+    executed: Option<(u64, u64)>,
     #[serde(skip)]
     written: Option<WrittenCounts>,
     /// Such an input is counted in its own gates, and any other as it lowers.
@@ -78,6 +82,17 @@ struct Figures {
 }
 
 impl Figures {
+    /// These, counted as they are compared with the `other` job's: as they run, unless that does not say.
+    fn beside(self, other: Option<Self>) -> Self {
+        let executed = (self.executed).filter(|_| other.is_none_or(|it| it.executed.is_some()));
+        let (before, after) = executed.unwrap_or((self.before, self.after));
+        Self {
+            before,
+            after,
+            ..self
+        }
+    }
+
     /// The two-qubit gates of this input and of a `later` one, counted alike.
     fn inputs(self, later: Self) -> [u64; 2] {
         match self.written.zip(later.written) {
@@ -127,6 +142,7 @@ fn read(folder: &Path) -> anyhow::Result<Inputs> {
         let figures = Figures {
             before: it.before.two_qubit,
             after: it.after.two_qubit,
+            executed: (it.before.two_qubit_executed).zip(it.after.two_qubit_executed),
             written: it.written,
             is_unchanged: it.unchanged.is_some(),
         };
@@ -144,6 +160,7 @@ impl Comparison {
         let had_result = old.keys().filter(|&name| old[name].is_some());
         for name in BTreeSet::from_iter(had_result.chain(new.keys()).cloned()) {
             let [old, new] = [old, new].map(|it| it.get(&name).copied().flatten());
+            let [old, new] = [old.map(|it| it.beside(new)), new.map(|it| it.beside(old))];
             let list = match (old, new) {
                 (_, None) => &mut lists.missing,
                 (None, _) => &mut lists.new,

@@ -76,6 +76,10 @@ fn run_job(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);
     }
+    // Even the threads may fail to start.
+    if let Some(from) = &args.recipe.from {
+        regraft_client::link_folders(&args.out, from);
+    }
     let threads = args.threads.map_or_else(
         || std::thread::available_parallelism().map_or(1, NonZero::get),
         usize::from,
@@ -169,9 +173,6 @@ fn load(
     builtin: Option<RulesChoice>,
     threads: usize,
 ) -> anyhow::Result<(Options, Option<Cluster>)> {
-    if let Some(from) = &args.recipe.from {
-        regraft_client::link_folders(&args.out, from);
-    }
     let cluster = args.cluster.as_deref().map(Cluster::load).transpose()?;
     let options = Options {
         inputs: args.inputs,

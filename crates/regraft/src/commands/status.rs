@@ -96,7 +96,11 @@ impl Report {
             format!("{} is {} after the wait: {cause}", node.name, node.state)
         });
         let pressing = self.advice.iter().filter(|it| it.is_pressing);
-        nodes.chain(pressing.map(|it| it.text.clone())).collect()
+        let all = Vec::from_iter(nodes.chain(pressing.map(|it| it.text.clone())));
+        match all.is_empty() {
+            true => Vec::from_iter(self.control.error.clone()),
+            false => all,
+        }
     }
 }
 

@@ -172,8 +172,9 @@ impl OneReplica {
     }
 }
 
-/// Exits with 1 if the cluster refused a request or could not be reached.
+/// Exits with 1 if the cluster refused a request or could not be reached, or if an export is a step back.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut code = ExitCode::SUCCESS;
     let outcome = match args.action {
         Action::Create {
             input,
@@ -201,12 +202,16 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             group,
             files,
             rules,
-        } => group.run(async |client, named| {
-            export::export(&client, named, &files, rules.rules.as_deref()).await
-        }),
+        } => {
+            let export = async |client, named| {
+                code = export::export(&client, named, &files, rules.rules.as_deref()).await?;
+                Ok(())
+            };
+            group.run(export)
+        }
     };
     match outcome.map_err(anyhow::Error::downcast::<Error>) {
-        Ok(()) => Ok(ExitCode::SUCCESS),
+        Ok(()) => Ok(code),
         Err(Ok(error)) => print(&failure(&error)).map(|()| ExitCode::FAILURE),
         Err(Err(other)) => Err(other),
     }

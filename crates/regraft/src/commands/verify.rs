@@ -124,8 +124,8 @@ fn print(verified: &Verified) -> std::io::Result<()> {
 
 /// What a user may expect of a valid result, and this one does not have.
 fn caveats(valid: &Valid) -> impl Iterator<Item = &'static str> {
-    let order =
-        "the measurements are not in the input's order, which a proof before version 4 allows";
+    let order = "warning: the measurements are not in the input's order, which a proof before \
+                 version 4 allows";
     let directions = "warning: the map is taken to have no directions, since the input has a gate \
                       against the listed order; the result may have such gates too";
     let all = [

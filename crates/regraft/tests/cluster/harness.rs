@@ -305,7 +305,12 @@ pub struct Group<'a> {
     pub created: Value,
 }
 
-impl Group<'_> {
+impl<'a> Group<'a> {
+    /// The one of which `store create` printed this.
+    pub fn of(cluster: &'a Cluster, created: Value) -> Self {
+        Self { cluster, created }
+    }
+
     pub fn field(&self, name: &str) -> &str {
         self.created[name].as_str().unwrap()
     }

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod memory;
+mod recovered;
 mod sending;
 pub mod shortage;
 pub mod submitted;
@@ -197,8 +198,17 @@ fn a_circuit_that_loses_three_replicas_comes_back_checked_and_stale() {
         .for_each(|node| cluster.kill(node));
     job.interrupt();
     assert_eq!(job.verified()["stale"], true);
-    // Control has lost the same three.
-    assert_eq!(job.fetch(&circuit, "3s")["stale"], true);
+    // Control has lost the same three. For all that the client knows, they have gone on and reported a better one.
+    let (id, out) = (circuit["job"].as_str().unwrap(), cluster.path("out"));
+    std::fs::remove_dir_all(&out).unwrap();
+    let mut fetch = cluster.command(&["fetch", id, "--timeout", "3s"]);
+    let output = fetch.arg("--out").arg(out).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    let fetched = job.verified();
+    assert!(
+        fetched["stale"] == true && fetched["fault"].is_string(),
+        "{fetched}"
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Real node processes on real sockets, seen as a user sees them.
 
+mod absences;
 mod bodies;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod carrying;

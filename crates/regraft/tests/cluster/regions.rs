@@ -78,9 +78,7 @@ fn a_circuit_goes_on_without_most_of_a_group(cluster: &Cluster, regions: &str, d
             .is_some_and(|it| it.iter().all(has_majority))
     });
     job.improves_on(job.improves_on(job.improves_on(i64::MAX)));
-    let reported = job.status();
-    job.run("stop");
-    expect_final(&job, &reported, "out");
+    owners::expect_final_on_return(cluster, &job, &job.status(), &doomed);
 }
 
 #[test]

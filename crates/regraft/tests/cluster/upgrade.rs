@@ -1,8 +1,11 @@
 //! Whole clusters that earlier releases wrote, started on this one. `upgrade/make-fixture` says what is in them.
 
 mod emptied;
+mod in_turn;
 mod kinds;
+mod recovered;
 mod set_aside;
+mod stranded;
 mod undone;
 mod unmarked;
 
@@ -206,6 +209,11 @@ impl Old {
 
     /// The same, with more `options` for `fetch`.
     fn check_with(&self, job: &str, record: &str, options: &str) {
+        self.check_as(job, record, options, false);
+    }
+
+    /// The same. The results of a job that `is_doubtful` must be stale.
+    fn check_as(&self, job: &str, record: &str, options: &str, is_doubtful: bool) {
         let (id, before) = (
             &self.jobs[job],
             self.json(&format!("fetched/{record}.json")),
@@ -252,7 +260,7 @@ impl Old {
                 "{job}: {new}"
             );
             // 0.3.0 doubts a result if it cannot prove a rival round, even a dearer one.
-            let is_stale = old["stale"] == true && job != "rivals";
+            let is_stale = is_doubtful || old["stale"] == true && job != "rivals";
             assert_eq!(new["stale"], is_stale, "{job}: {output:?}");
             // The records of the later releases say more. A job that was cut short may be weighed further,
             // and a test saves more in the created one.
@@ -384,7 +392,10 @@ fn two_machines_miss_the_upgrade_and_come_back_after_the_repair() {
     absent.extend(old.catalogue().into_iter().find(|it| *it != absent[0]));
     old.start_without(&absent);
     old.await_repair();
-    old.check_all();
+    assert_eq!(old.listed_jobs(), old.jobs.values().cloned().collect());
+    // Users save in that one's group, and all its other holders have restarted. So the two may alone have a diff.
+    let is_doubtful = |job: &String| job == "created";
+    (old.jobs.keys()).for_each(|job| old.check_as(job, job, "", is_doubtful(job)));
 
     assert_eq!(old.holders("deleted"), 1);
     old.start();

@@ -192,6 +192,24 @@ fn two_qubit_depth_counts_no_other_gate_and_follows_fences() {
 }
 
 #[test]
+fn compare_counts_gates_as_they_run_if_both_reports_do() {
+    let desk = Desk::new();
+    for (folder, counts) in [
+        ("opened", json!({"two_qubit": 3, "two_qubit_executed": 21})),
+        ("kept", json!({"two_qubit": 1, "two_qubit_executed": 181})),
+        ("early", json!({"two_qubit": 3})),
+    ] {
+        let report =
+            json!({"version": 1, "circuits": [{"name": "a", "before": counts, "after": counts}]});
+        desk.write(&format!("{folder}/report.json"), &report.to_string());
+    }
+    let output = desk.run("compare opened kept");
+    assert!(!output.status.success() && output.stdout.starts_with(b"worse    a: 21 -> 181"));
+    desk.succeed("compare kept opened");
+    desk.succeed("compare early opened");
+}
+
+#[test]
 fn compare_lets_each_circuit_be_worse_by_its_tolerance_and_no_more() {
     let desk = Desk::new();
     for (folder, counts) in [

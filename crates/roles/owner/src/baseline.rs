@@ -21,7 +21,9 @@ use std::io::Write;
 use std::sync::OnceLock;
 
 use regraft_circuit::codec::{DecodeError, Reader};
-use regraft_circuit::{Directions, Extent, FileBytes, Gates, NonClifford, SlicedCircuit};
+use regraft_circuit::{
+    Directions, Extent, FileBytes, Gates, HugeAngles, NonClifford, SlicedCircuit,
+};
 use regraft_qasm::{
     Basis, Program, Vocabulary, WrittenCounts, WrittenDirections, read_sliced, with_blocks_kept,
     write_qasm, written_extent,
@@ -260,6 +262,14 @@ impl Original {
         })
     }
 
+    /// The gates that have those [counts](Self::counts).
+    pub(crate) fn counted_circuit(&self) -> anyhow::Result<SlicedCircuit> {
+        match &self.baseline.source {
+            Some(source) if source.is_counted_unspelt => source.declared(self),
+            _ => Ok((self.checker.library()).written_in_slices(self.sliced(), self.directions())),
+        }
+    }
+
     /// The text of its file, if that has been kept.
     pub fn text(&self) -> Option<anyhow::Result<FileBytes>> {
         self.baseline.source.as_ref().map(Source::text)
@@ -363,8 +373,12 @@ impl Original {
         if self.is_piece {
             return Ok(None);
         }
-        if !self.allows_depth(|| result.depths()[1]) {
+        if !self.allows_depth(|| result.depths()[1]) || !self.allows_run_of(result) {
             return Ok(Some(Unchanged::TooDeep));
+        }
+        // Only an earlier release's diffs, or a gate's one spelling, make such a sum.
+        if HugeAngles::of(result).is_some_and(|it| it.has_a_sum_beyond(&self.sliced())) {
+            return Ok(Some(Unchanged::RoundedAngle));
         }
         self.how_worse(result)
     }

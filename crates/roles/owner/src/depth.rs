@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use regraft_check::Layout;
+use regraft_circuit::Gates;
 use regraft_diff::DepthBound;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,34 @@ impl MaxDepth {
 }
 
 impl Original {
+    /// Gives it its bounds on depth: as it is written, and as it runs.
+    ///
+    /// The search sees each gate once, so a layer that it adds to a loop is one for each turn. It gets only the slack
+    /// that the body which runs most often could spend, unless its job [has begun](crate::Recipe::is_of_0_4_0) with more.
+    pub(crate) fn bound_depth(&mut self, max: MaxDepth, has_begun: bool) -> anyhow::Result<()> {
+        self.depth = max.limit(self)?;
+        let turns = self.frame.most_turns();
+        let runs_as_written = turns == 1 && self.frame.formal_wires().is_empty();
+        let (MaxDepth::Factor(parts), false) = (max, runs_as_written) else {
+            return Ok(());
+        };
+        let executed = self
+            .frame
+            .two_qubit_depth_executed(&self.counted_circuit()?);
+        let slack = executed.saturating_mul(parts.saturating_sub(PARTS)) / PARTS;
+        self.executed_depth = Some(executed.saturating_add(slack));
+        let limit = self.counts()?.two_qubit_depth.saturating_add(slack / turns);
+        if let Some(bound) = self.depth.as_mut().filter(|_| !has_begun) {
+            bound.limit = bound.limit.min(DepthBound::new(limit).limit);
+        }
+        Ok(())
+    }
+
+    /// Whether one run of `result` keeps to its bound.
+    pub fn allows_run_of(&self, result: &impl Gates) -> bool {
+        (self.executed_depth).is_none_or(|it| self.frame.two_qubit_depth_executed(result) <= it)
+    }
+
     /// The two-qubit depth above which a result's commuting gates are put in a shallow order, if they ever are.
     pub(crate) fn shallow_enough(&self) -> Option<u64> {
         (self.held.is_empty() && self.size <= REORDERED_GATES[1]).then_some(())?;

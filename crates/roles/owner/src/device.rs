@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use regraft_check::{ProofError, unlisted_qubits};
 use regraft_circuit::{Coupling, Gates};
-use regraft_qasm::Program;
+use regraft_qasm::{Era, Program, kept_blocks};
 
 use crate::original::Original;
 
@@ -28,6 +28,23 @@ impl Original {
             form == Form::AsWritten || self.allows_depth(|| result.circuit.depths()[1]),
             "its result is deeper than --max-depth allows, and is not written"
         );
+        Ok(())
+    }
+
+    /// Fails if the `text` of a result has changed what must stay as written. Only a job of 0.4.0 can.
+    pub fn check_sealed(&self, text: &[u8]) -> anyhow::Result<()> {
+        if let Some(sealed) = self
+            .given()
+            .sealed
+            .as_ref()
+            .filter(|_| self.placement.is_none())
+        {
+            ensure!(
+                kept_blocks(text, Era::Current)? == *sealed,
+                "its job began under release 0.4.0, and has changed a box or a subroutine that must \
+                 stay as written, so its result is not written; submit it again"
+            );
+        }
         Ok(())
     }
 
@@ -93,6 +110,7 @@ impl Original {
         (turned.is_layout_free, turned.is_on_a_map) = (true, self.is_on_a_map);
         (turned.held, turned.source, turned.depth) = (self.held, self.source, self.depth);
         turned.has_default_depth = self.has_default_depth;
+        (turned.executed_depth, turned.sealed) = (self.executed_depth, self.sealed);
         (turned.known_zeros, turned.reduction) = (self.known_zeros, self.reduction);
         turned
     }

@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use regraft_control::{Best, Pick, Round};
 use regraft_job::CheckedPage;
 use regraft_job::learned::Earnings;
 use regraft_job::protocol::Tally;
-use regraft_node::{Client, Error, GroupSpec, GroupStatus};
+use regraft_node::{Client, Error, GroupSpec, GroupStatus, Vouched};
 use regraft_report::{CircuitReport, WorkerReport};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
@@ -49,10 +49,31 @@ type Pending = (
     Option<PageRoom>,
 );
 
-/// A majority of a group has caught up, and lacks what it once saved. More disks have been lost than is promised.
-#[derive(Debug, thiserror::Error)]
-#[error("group {0} has lost records that it had saved")]
-pub(crate) struct Lost(GroupId);
+/// Why a group does not give what it once saved.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum Lack {
+    /// It may yet get that back.
+    #[error("group {0} goes on without nodes that hold some of its saved records")]
+    Absent(GroupId),
+    /// More disks have been lost than is promised.
+    #[error("group {0} has lost records that it had saved")]
+    Lost(GroupId),
+}
+
+impl Lack {
+    pub fn is_loss(cause: &anyhow::Error) -> bool {
+        matches!(cause.downcast_ref(), Some(Self::Lost(_)))
+    }
+}
+
+/// Takes each line that a replay leaves, and the one that it has come to by that.
+pub(crate) type Passing<'a> = &'a (dyn Fn(&Arc<Line>, &Line) + Sync);
+
+/// Fails with one of the `causes`, if there are any. It is a loss only if all are.
+fn gravest(causes: impl IntoIterator<Item = anyhow::Error>) -> anyhow::Result<()> {
+    let causes = causes.into_iter();
+    (causes.min_by_key(|it| (it.is::<Lack>(), Lack::is_loss(it)))).map_or(Ok(()), Err)
+}
 
 /// What the process that a circuit is followed in hears of it.
 pub trait Observer: Send + Sync {
@@ -82,8 +103,14 @@ pub struct Following {
     pub(crate) wanted: Arc<Notify>,
     /// Groups for which control need not be asked.
     known: Arc<[GroupSpec]>,
+    /// How long a replay waits for the counts of each round that it passes.
+    round_patience: Duration,
     /// The groups of all the lines that it has followed.
     way: Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>,
+    /// Those of which no replica is left, nor awaited.
+    pub(crate) gone: Arc<Mutex<BTreeSet<GroupId>>>,
+    /// Those that a reported best was out of reach in, because of [absent](Lack::Absent) holders.
+    pub(crate) gaps: Arc<Mutex<BTreeSet<GroupId>>>,
 }
 
 impl Following {
@@ -97,13 +124,24 @@ impl Following {
             account: Arc::default(),
             wanted: Arc::default(),
             known: Arc::default(),
+            round_patience: COUNTS_PATIENCE,
             way: Arc::default(),
+            gone: Arc::default(),
+            gaps: Arc::default(),
         }
     }
 
     /// The same, which finds the groups that are `known` without control.
     pub fn knowing(self, known: Arc<[GroupSpec]>) -> Self {
         Self { known, ..self }
+    }
+
+    /// The same, which would rather lack the counts of an earlier round than the gain of the next.
+    pub fn in_haste(self) -> Self {
+        Self {
+            round_patience: COUNTS_PATIENCE / 20,
+            ..self
+        }
     }
 
     /// The same, which tells `observer`.
@@ -126,9 +164,8 @@ impl Following {
         }
     }
 
-    /// Reads the best selection of `region`, and checks the way to it. Tells whether a majority has
-    /// vouched for it. It may be dropped at any point.
-    pub(crate) async fn look(&self, region: &Region) -> anyhow::Result<bool> {
+    /// Reads the best selection of `region`, and checks the way to it. It may be dropped at any point.
+    pub(crate) async fn look(&self, region: &Region) -> anyhow::Result<Vouched> {
         let client = self.client_with(BEST_PATIENCE);
         let mut read = std::pin::pin!(client.read_best(region.spec(), region.best()));
         let best = match self
@@ -140,17 +177,17 @@ impl Following {
             Err(_) if !client.has_cluster() => read.await?,
             Err(_) => tokio::join!(read, self.reach_best_of_any(region)).0?,
         };
-        self.reach(region, best.rank).await.map(|()| !best.stale)
+        self.reach(region, best.rank).await.map(|()| best.vouched)
     }
 
-    /// Checks the way to the best of each region. Tells whether majorities have vouched for them all.
-    pub async fn look_at_all(&self) -> bool {
+    /// Checks the way to the best of each region. Tells of the weakest answer.
+    pub async fn look_at_all(&self) -> Vouched {
         let look = |region: &Arc<Region>| {
             let (following, region) = (self.clone(), region.clone());
-            async move { following.look(&region).await.unwrap_or(false) }
+            async move { following.look(&region).await.unwrap_or(Vouched::ByMinority) }
         };
         let looks = Vec::from_iter(self.checked.line().regions.iter().map(look));
-        side_by_side(looks).await.into_iter().all(|it| it)
+        (side_by_side(looks).await.into_iter()).fold(Vouched::ByAll, Vouched::min)
     }
 
     /// Checks the way to the best of those replicas that answer at once.
@@ -236,15 +273,21 @@ impl Following {
         }
     }
 
-    /// Does [`Following::reach`] for a `pick` that has been saved. If that is [`Lost`], it goes as far as it can.
+    /// Does [`Following::reach`] for a `pick` that has been saved. If there is a [`Lack`] of that, it goes as far as it can.
     async fn reach_saved(&self, region: &Region, pick: Pick) -> anyhow::Result<()> {
         if better(region.best(), pick) == region.best() {
             return Ok(());
         }
-        let client = self.client_with(BEST_PATIENCE);
+        let (client, id) = (self.client_with(BEST_PATIENCE), region.spec().id);
+        self.require_replicas(id)?;
         let lesser_best = async {
             let best = client.read_best(region.spec(), None).await.ok()?;
-            (!best.stale && better(best.rank, pick) != best.rank).then_some(best.rank)
+            let lack = match best.vouched {
+                Vouched::ByMinority => return None,
+                Vouched::BySurvivors => Lack::Absent(id),
+                Vouched::ByAll => Lack::Lost(id),
+            };
+            (better(best.rank, pick) != best.rank).then_some((best.rank, lack))
         };
         let lesser_best = lesser_best.shared();
         // The read finds a replica that answers. One is enough to follow, so a silent majority is not waited for.
@@ -252,33 +295,47 @@ impl Following {
             let _goes_on_beside = timeout(MAJORITY_PATIENCE, lesser_best.clone()).await;
             self.reach(region, pick).await
         };
-        let left = tokio::select! {
+        let (left, lack) = tokio::select! {
             biased;
             Some(left) = lesser_best.clone() => left,
             reached = reach => match reached {
                 Ok(()) => return Ok(()),
                 Err(cause) => lesser_best.clone().await.ok_or(cause)?,
             },
-            () = self.loss_of(region.spec(), pick) => None,
+            lack = self.lack_of(region.spec(), pick) => (None, lack),
         };
         self.reach(region, left).await?;
-        Err(Lost(region.spec().id).into())
+        Err(lack.into())
     }
 
-    /// Does that for all at once. One that fails does not stop the others.
+    fn require_replicas(&self, group: GroupId) -> Result<(), Lack> {
+        match self.gone.lock().contains(&group) {
+            true => Err(Lack::Lost(group)),
+            false => Ok(()),
+        }
+    }
+
+    /// Does that for all at once. One that fails does not stop the others, nor does a loss hide what may pass.
     async fn reach_all(&self, regions: &[Arc<Region>], picks: &[Pick]) -> anyhow::Result<()> {
         let reach = |(region, &pick): (&Arc<Region>, _)| {
             let (following, region) = (self.clone(), region.clone());
             async move { following.reach_saved(&region, pick).await }
         };
         let all = Vec::from_iter(regions.iter().zip(picks).map(reach));
-        side_by_side(all).await.into_iter().collect()
+        gravest(side_by_side(all).await.into_iter().filter_map(Result::err))
     }
 
-    /// Whether no replica serves some group that it has come through, if control tells.
+    /// The groups of all the lines that it has followed.
+    pub(crate) fn way(&self) -> Vec<GroupId> {
+        self.way.lock().keys().copied().collect()
+    }
+
+    /// Whether a successor might not get what some group on the way has saved, if control tells.
     pub(crate) async fn is_way_lost(&self) -> Option<bool> {
-        let way = Vec::from_iter(self.way.lock().keys().copied());
-        self.has_lost_any(&way, BEST_PATIENCE).await
+        let way = self.way();
+        let found = timeout(BEST_PATIENCE, self.client.control().locate(&way)).await;
+        let mut found = found.ok()?.ok()?.into_iter().flatten();
+        Some(found.any(|it| it.may_lack_saved || it.seats.iter().all(|seat| !seat.is_serving)))
     }
 
     /// Whether most first replicas of such a group are silent, so that what it has saved may be gone.
@@ -324,26 +381,27 @@ impl Following {
     /// Checks the way through `rounds`, by way of the `best` that was reported, so that no result can be
     /// worse than that. After an error, another call goes on from where this one has come to.
     pub async fn replay(&self, rounds: &[Round], best: Option<&Best>) -> anyhow::Result<()> {
-        self.resume(rounds, best).await.map(drop)
+        self.resume(rounds, best, &|_, _| {}).await
     }
 
-    /// The same. It returns the line that the last round has ended, if it has come through that.
+    /// The same. It tells of the lines that it is `passing` on the way to the last round.
     pub(crate) async fn resume(
         &self,
         rounds: &[Round],
         best: Option<&Best>,
-    ) -> anyhow::Result<Option<Arc<Line>>> {
+        passing: Passing<'_>,
+    ) -> anyhow::Result<()> {
         let is_aside = |it: &&Best| {
             !Round::way_through(rounds).contains(&it.rounds) && !self.checked.has_passed(it)
         };
         if let Some(aside) = (best.filter(is_aside)).and_then(|it| rounds.get(..it.rounds as usize))
         {
-            match self.follow_way(aside, best).await {
-                Err(cause) if !cause.is::<Lost>() => return Err(cause),
+            match self.follow_way(aside, best, &|_, _| {}).await {
+                Err(cause) if !Lack::is_loss(&cause) => return Err(cause),
                 _ => {}
             }
         }
-        self.follow_way(rounds, best).await
+        self.follow_way(rounds, best, passing).await
     }
 
     /// Checks the way to the last of `rounds`, and to `best` if that is on it.
@@ -351,14 +409,14 @@ impl Following {
         &self,
         rounds: &[Round],
         best: Option<&Best>,
-    ) -> anyhow::Result<Option<Arc<Line>>> {
+        passing: Passing<'_>,
+    ) -> anyhow::Result<()> {
         let (checked, way) = (&self.checked, Round::way_through(rounds));
         let at = checked.line().rounds;
         if at > 0 && !way.contains(&at) {
             let whole = || Line::whole(None, checked.original(), &checked.buffers);
             self.adopt(work_on(checked.size(), whole));
         }
-        let mut ended = None;
         loop {
             let line = self.checked.line();
             let number = way.iter().copied().find(|&it| it > line.rounds);
@@ -382,18 +440,22 @@ impl Following {
                 match reached.await {
                     Ok(()) => self.checked.recall(line.clone(), best.clone()),
                     // The search may yet make up for it.
-                    Err(cause) if cause.is::<Lost>() => {
-                        tracing::warn!("{}: {cause}", self.checked.name)
+                    Err(cause) => {
+                        let lack = cause.downcast::<Lack>()?;
+                        tracing::warn!("{}: {lack}", self.checked.name);
+                        if let Lack::Absent(group) = lack {
+                            self.gaps.lock().insert(group);
+                        }
                     }
-                    Err(cause) => return Err(cause),
                 }
             }
             let Some((number, round)) = number.zip(round) else {
-                return Ok(ended);
+                return Ok(());
             };
             let next = self.step(&line, (span, &picks), round).await?;
-            self.adopt(next.of_round(number));
-            ended = (way.last() == Some(&number)).then_some(line);
+            let next = next.of_round(number);
+            passing(&line, &next);
+            self.adopt(next);
         }
     }
 
@@ -415,9 +477,11 @@ impl Following {
         let old = &line.regions[span.clone()];
         let roots = Vec::from_iter(round.new.iter().map(|it| self.clone().root_of(it.group)));
         let (reached, roots) = tokio::join!(self.reach_all(old, picks), side_by_side(roots));
-        let (specs, roots): (Vec<_>, Vec<_>) = roots.into_iter().collect::<anyhow::Result<_>>()?;
-        reached?;
-        self.count(old, COUNTS_PATIENCE).await;
+        let mut causes = Vec::from_iter(reached.err());
+        let roots = (roots.into_iter()).filter_map(|it| it.map_err(|it| causes.push(it)).ok());
+        let (specs, roots): (Vec<_>, Vec<_>) = roots.unzip();
+        gravest(causes)?;
+        self.count(old, self.round_patience).await;
         let next = || match &roots[..] {
             [only] if line.rounds == 0 && only == old[0].root.circuit() => Ok(line.uncut()),
             _ => line.next((span.clone(), picks), |_| roots, &self.checked),
@@ -430,6 +494,7 @@ impl Following {
     }
 
     async fn root_of(self, group: GroupId) -> anyhow::Result<(GroupSpec, Arc<Circuit>)> {
+        self.require_replicas(group)?;
         let (client, _turn) = (&self.client, self.capacity.uploads.acquire().await);
         let spec = match self.known.iter().find(|it| it.id == group) {
             Some(spec) => spec.clone(),
@@ -438,7 +503,7 @@ impl Following {
         let root = tokio::select! {
             biased;
             root = client.root(&spec) => root?,
-            () = self.loss_of(&spec, None) => return Err(Lost(group).into()),
+            lack = self.lack_of(&spec, None) => return Err(lack.into()),
         };
         let bytes = client.blobs(&spec, &root.circuit).await?;
         let root = work_on(bytes.len(), || Root::decode_circuit(&bytes))?;
@@ -446,7 +511,7 @@ impl Following {
     }
 
     /// Returns once a majority of `group` has caught up, and lacks its root or else the saved `pick`.
-    async fn loss_of(&self, group: &GroupSpec, pick: Pick) {
+    async fn lack_of(&self, group: &GroupSpec, pick: Pick) -> Lack {
         let client = self.client_with(BEST_PATIENCE);
         let is_settled = |it: &GroupStatus| it.is_caught_up() && it.stats.unsaved_bytes == 0;
         let client = &client;
@@ -465,10 +530,14 @@ impl Following {
         };
         loop {
             tokio::time::sleep(BEST_PATIENCE).await;
+            let before = client.whole_generations(group).await;
             let nodes = client.current(group).replicas;
             let lacking = join_all(nodes.iter().map(|node| lacks(node.clone()))).await;
             if lacking.into_iter().flatten().count() >= quorum(nodes.len()) {
-                return;
+                return match before.is_some() && before == client.whole_generations(group).await {
+                    true => Lack::Lost(group.id),
+                    false => Lack::Absent(group.id),
+                };
             }
         }
     }

@@ -5,11 +5,13 @@
 
 mod crashes;
 mod intake;
+mod postponing;
 mod results;
 mod schedule;
 mod splitting;
 mod tenure;
 mod trials;
+mod troubles;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

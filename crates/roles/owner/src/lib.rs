@@ -5,6 +5,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod account;
+mod attachments;
 mod baseline;
 pub mod blocking;
 mod capacity;
@@ -40,6 +41,7 @@ mod track;
 pub mod weighing;
 
 pub use account::{Account, Counters};
+pub use attachments::{Attached, attachments_of};
 pub use baseline::Baseline;
 pub use capacity::Capacity;
 pub use checked::CheckedCircuit;

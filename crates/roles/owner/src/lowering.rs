@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use regraft_circuit::limits::{MAX_GATES, MAX_SLICED_GATES};
 use regraft_circuit::{
-    Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, SlicedCircuit,
+    Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, RoutedCode, SlicedCircuit,
 };
 use regraft_qasm::{
-    Basis, Era, Program, Vocabulary, read_input_within, read_qasm_as_in, with_blocks_kept,
+    Basis, Era, Program, Vocabulary, WrittenDirections, before_shallow_seals, kept_blocks,
+    read_input_within, read_qasm_as_in, with_blocks_kept, with_shallow_seals,
 };
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::time::Instant;
@@ -81,6 +82,9 @@ pub fn lower_after<G: Into<SlicedCircuit>>(
     }
     let marked = recipe.kept_gates.imposed_on(&text)?;
     let text = marked.as_deref().unwrap_or(&text);
+    let has_begun_with_bodies = recipe.is_of_0_4_0 && !recipe.keeps_blocks;
+    let shallow = (has_begun_with_bodies.then(|| with_shallow_seals(text))).flatten();
+    let text = shallow.as_deref().unwrap_or(text);
     lower_text(precedent, text, (recipe, libraries), read)
 }
 
@@ -91,7 +95,10 @@ fn lower_text<G: Into<SlicedCircuit>>(
     read: impl Fn(&[u8], &Basis) -> anyhow::Result<(Program<G>, Vocabulary)>,
 ) -> anyhow::Result<Lowered> {
     let reading = lower_into_its_library(text, &recipe.rules, libraries, &read)?;
-    if recipe.keeps_blocks && reading.0.frame.has_bodies() {
+    let reading = (reading.0.into_sliced(), reading.1, reading.2, reading.3);
+    if recipe.keeps_blocks && reading.0.frame.has_bodies()
+        || is_called_both_ways(&reading.0, text, recipe, reading.2.checker.library())?
+    {
         drop(reading);
         return lower_text(
             precedent,
@@ -122,6 +129,31 @@ fn lower_text<G: Into<SlicedCircuit>>(
     Ok(plain().filter(is_likelier).unwrap_or(usual))
 }
 
+/// Whether a subroutine of `program` has a gate with no direction, such as a swap, that its calls put on one-way pairs
+/// in both orders. No one spelling of it would then run.
+fn is_called_both_ways(
+    program: &Program<SlicedCircuit>,
+    text: &[u8],
+    recipe: &Recipe,
+    library: &Library,
+) -> anyhow::Result<bool> {
+    // The diffs of a job that has begun are about its bodies. Its result is still held to the directions.
+    if program.frame.formal_wires().is_empty() || recipe.is_of_0_4_0 {
+        return Ok(false);
+    }
+    let pairs = recipe.coupling.for_input(program, library, text)?;
+    Ok(pairs.is_some_and(|it| it.kept.directions().closes_a_pair()))
+}
+
+/// The gates of `program` that extract syndromes, as they are found for a job that `is_of_0_4_0` or for a later one.
+pub(crate) fn held_in(program: &Program<impl Gates>, gates: &Basis, is_of_0_4_0: bool) -> Held {
+    let routed = match is_of_0_4_0 {
+        true => RoutedCode::AnyCheck,
+        false => RoutedCode::Regular,
+    };
+    program.syndrome_extraction_by(gates, routed)
+}
+
 /// Gives what was read from `text` its terms, its baseline and its bound on depth.
 fn settle<G: Into<SlicedCircuit>>(
     (program, vocabulary, shared, began): (Program<G>, Vocabulary, Arc<JobLibrary>, Instant),
@@ -137,7 +169,7 @@ fn settle<G: Into<SlicedCircuit>>(
         || input.frame.has_hardware_qubits()
         || is_in_a_devices_gates;
     let max_depth = (recipe.max_depth).settled(input.coupling.is_some() && is_for_a_device);
-    input.depth = max_depth.limit(&input)?;
+    input.bound_depth(max_depth, recipe.is_of_0_4_0)?;
     let input = input.reduced()?;
     let may_be_placed = recipe.layout == LayoutChoice::Free && !input.is_huge();
     let text_if = |is_wanted: bool| (may_be_placed && is_wanted).then(|| text.to_vec());
@@ -194,7 +226,28 @@ fn with_its_terms(
     shared: &JobLibrary,
 ) -> anyhow::Result<(Original, bool)> {
     let (library, map) = (shared.checker.library(), recipe.coupling.map());
-    let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| Arc::new(it.kept));
+    let pairs = (recipe.coupling.for_input(&program, library, text)?).map(|it| {
+        Arc::new(
+            match recipe.is_of_0_4_0 && it.kept.directions().closes_a_pair() {
+                // It cannot go back to kept blocks, so only what `verify` requires binds such a pair.
+                true => {
+                    let (required, own) =
+                        (it.required.directions(), it.kept.directions().reopened());
+                    it.kept.in_directions(&required.clone().and(&own))
+                }
+                false => it.kept,
+            },
+        )
+    });
+    if let Some(pairs) = pairs.as_ref().filter(|_| library.gate_set().keeps_cx()) {
+        let written = WrittenDirections::read(text, library.gate_set(), program.frame.era())?;
+        if let Some([a, b]) = written.first_kept_against(pairs.directions(), &program.frame) {
+            bail!(
+                "a swap needs a `cx` from qubit {a} to {b}, a direction that the device may lack, and \
+                 the library cannot express `cx` to turn it round; define it there, or give --coupling all"
+            );
+        }
+    }
     let most = (program.circuit.as_listed()).map_or(MAX_SLICED_GATES, |_| MAX_GATES);
     ensure!(
         fits_once_spelt(&program.circuit, library, shared.growth, most),
@@ -205,12 +258,14 @@ fn with_its_terms(
         checked => checked.is_ok(),
     };
     let held = match recipe.syndromes {
-        Syndromes::Keep => program.syndrome_extraction(library.gate_set()),
+        Syndromes::Keep => held_in(&program, library.gate_set(), recipe.is_of_0_4_0),
         Syndromes::Free => Held::default(),
     };
     let mut input = Original::new(program, shared.checker.clone(), pairs);
     input.known_zeros = recipe.zero.for_frame(&input.frame)?;
     (input.held, input.is_on_a_map) = (held, Some(map.is_some()));
+    let today = before_shallow_seals(text).map(|it| kept_blocks(it, Era::Current));
+    input.sealed = today.transpose()?;
     input.has_default_depth = recipe.max_depth == MaxDepth::Auto;
     Ok((input, is_routed))
 }
@@ -331,6 +386,44 @@ mod tests {
         let gates = input.checker.library().gate_set();
         let (then, _) = read_qasm_as_in(text, gates, Era::Third).unwrap();
         assert!(then.circuit == *input.circuit() && input.frame.matches(&then.frame));
+    }
+
+    #[test]
+    fn a_job_of_0_4_0_is_lowered_as_it_was_then_and_may_not_change_what_is_sealed() {
+        let file = |body: &str| {
+            let head = "OPENQASM 3.0; include \"stdgates.inc\"; qubit[2] q;";
+            format!("{head} def f(qubit a, qubit b) {{ {body} }} box[9ns] {{ f(q[0], q[1]); }}")
+        };
+        let (text, mut stored) = (file("cx a,b; cx a,b;"), Recipe::default().to_bytes());
+        stored[0] = 5;
+        let recipe = Recipe::from_bytes(&stored, None).unwrap();
+        let lowered = lower(text.as_bytes(), &recipe, &Default::default(), read_whole);
+        let input = lowered.unwrap().input;
+        let gates = input.checker.library().gate_set();
+        let (then, _) = read_qasm_as_in(text.as_bytes(), gates, Era::Fourth).unwrap();
+        assert!(then.circuit == *input.circuit() && input.frame.era() == Era::Fourth);
+        assert!(input.check_sealed(text.as_bytes()).is_ok());
+        assert!(input.check_sealed(file("").as_bytes()).is_err());
+    }
+
+    #[test]
+    fn a_job_of_0_4_0_keeps_a_body_that_is_called_both_ways_unless_the_map_forbids_it() {
+        for (last, is_closed) in [("cx q[3],q[2];", false), ("cx q[2],q[3];", true)] {
+            let text = format!(
+                "OPENQASM 3.0; include \"stdgates.inc\"; qubit[4] q;
+                def f(qubit a, qubit b) {{ swap a,b; t a; cz a,b; cz a,b; }}
+                cx q[0],q[1]; cx q[1],q[2]; {last} f(q[0], q[1]); f(q[2], q[1]);"
+            );
+            let recipe = Recipe {
+                coupling: CouplingChoice::Fixed(Coupling::parse("0 1\n1 2\n2 3").unwrap().into()),
+                is_of_0_4_0: true,
+                ..Recipe::default()
+            };
+            let lowered = lower(text.as_bytes(), &recipe, &Default::default(), read_whole);
+            let input = lowered.unwrap().input;
+            assert!(input.frame.has_bodies());
+            assert_eq!(input.directions().closes_a_pair(), is_closed);
+        }
     }
 
     #[test]

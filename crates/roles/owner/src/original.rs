@@ -35,11 +35,15 @@ pub struct Original {
     pub is_on_a_map: Option<bool>,
     /// How deep its result may be.
     pub depth: Option<DepthBound>,
+    /// How deep one run of that may be, if some of its gates run more than once.
+    pub(crate) executed_depth: Option<u64>,
     /// Whether the user has left that to the default. A result that removes no two-qubit gate must then be no deeper
     /// in those, even if it removes T gates.
     pub has_default_depth: bool,
     /// The gates that the search must leave.
     pub held: Held,
+    /// The [blocks](regraft_qasm::kept_blocks) that its result must have, if it was read with fewer of them sealed.
+    pub(crate) sealed: Option<Vec<String>>,
     /// What its result must be no worse than.
     pub baseline: Baseline,
     /// How many gates it has, once lowered.
@@ -75,8 +79,10 @@ impl Original {
             coupling,
             is_on_a_map: None,
             depth: None,
+            executed_depth: None,
             has_default_depth: false,
             held: Held::default(),
+            sealed: None,
             size: circuit.size(),
             is_piece: false,
             source: None,

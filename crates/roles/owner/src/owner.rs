@@ -7,9 +7,10 @@
 //! ```
 //!
 //! Every step is given up at the [cutoff](Moments::cutoff), and the result is then what has been checked. So
-//! whatever is slow or away costs gain, and never the deadline. The same code runs on a node and in a
+//! whatever is slow costs gain, and never the deadline. Holders that are away [are waited for](absences). The same code runs on a node and in a
 //! local run.
 
+mod absences;
 mod founding;
 mod late;
 mod returns;
@@ -20,12 +21,12 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use regraft_carry::Carried;
-use regraft_control::{Command, Fence, Refusal, Terms, Timing};
+use regraft_control::{Command, EarlyEnd, Fence, Refusal, Terms, Timing};
 use regraft_controller::Error as ControlError;
 use regraft_diff::Rewrite;
 use regraft_job::pace::first_turns;
 use regraft_job::{Demand, Plan};
-use regraft_node::Client;
+use regraft_node::{Client, Vouched};
 use regraft_report::{CircuitReport, StopReason};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn;
@@ -34,11 +35,11 @@ use regraft_store::{Halt, Libraries, Record};
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
-use self::late::LateGain;
+use self::late::{LateGain, Unsettled};
 use self::returns::Returns;
 use crate::blocking::{in_background, side_by_side};
 use crate::following::Following;
-use crate::line::{Line, Region};
+use crate::line::{Line, PickedDiffs, Region};
 use crate::track::{Period, Tracks};
 use crate::weighing::drain;
 
@@ -110,8 +111,10 @@ pub enum Start {
         rounds: u32,
         /// Those of the last.
         terms: Terms,
-        /// The line that the last has ended.
-        ended: Option<Arc<Line>>,
+        /// The ended lines that may have late gain, each with what was picked of its regions.
+        ended: Vec<(Arc<Line>, Vec<PickedDiffs>)>,
+        /// Why the search of the last is over already, if it is.
+        early_end: Option<EarlyEnd>,
     },
 }
 
@@ -123,6 +126,8 @@ pub struct Searched {
     is_open: bool,
     /// Whether it has all that its regions had saved when they were halted.
     is_complete: bool,
+    /// Whether gain of an ended region could not be carried on.
+    has_left_gain: bool,
     /// Whether a steward has told of any search.
     is_searched: bool,
     /// Whether more two-qubit gates have gone than were carried.
@@ -140,9 +145,14 @@ pub fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
 }
 
 impl Searched {
+    /// Whether the regions of its last round have been followed.
+    pub(crate) fn is_open(&self) -> bool {
+        self.is_open
+    }
+
     /// Whether diffs may be saved whose gain it lacks. An earlier owner may have `had_rounds`.
     pub fn may_lack_gain(&self, had_rounds: bool) -> bool {
-        !self.is_complete && (self.is_open || had_rounds)
+        self.has_left_gain || !self.is_complete && (self.is_open || had_rounds)
     }
 
     /// Says in `report` which fault has kept the circuit from being searched, if one has. In a job that
@@ -224,6 +234,7 @@ pub struct Owner {
     pub(crate) committed: Mutex<Vec<regraft_control::Round>>,
     /// How many rounds control has.
     rounds: AtomicU32,
+    unsettled: Unsettled,
 }
 
 impl Owner {
@@ -236,13 +247,21 @@ impl Owner {
             timings: AtomicU64::new(0),
             committed: Mutex::default(),
             rounds: AtomicU32::new(0),
+            unsettled: Unsettled::default(),
         }
     }
 
     /// Has the circuit searched, and returns by the cutoff. It fails if the store refuses the circuit for
     /// good, and with a [`Refusal`] if this is no longer its owner.
-    pub async fn search(&self, start: Start) -> anyhow::Result<()> {
-        let (mut tracks, mut late) = (None, LateGain::default());
+    pub async fn search(&self, mut start: Start) -> anyhow::Result<()> {
+        let (mut tracks, mut late) = (None, LateGain::new(self.unsettled.clone()));
+        if let Start::Resumed { rounds, ended, .. } = &mut start {
+            // The cutoff may have passed, and its regions must be gathered all the same.
+            self.searched.lock().is_open = self.following.checked.line().rounds == *rounds;
+            for (line, picked) in ended.drain(..) {
+                late.collect(&self.following, line, &picked);
+            }
+        }
         let outcome = tokio::select! {
             biased;
             () = wait_for(self.mandate.moments.clone(), |it| it.cutoff) => Ok(()),
@@ -272,14 +291,14 @@ impl Owner {
         let halts = Vec::from_iter(self.following.checked.line().regions.iter().map(halt));
         let attempt = async {
             let halted = timeout(time / 2, side_by_side(halts)).await;
-            self.following.look_at_all().await
+            self.following.look_at_all().await == Vouched::ByAll
                 && halted.is_ok_and(|all| all.into_iter().all(|it| it))
         };
         let end = Instant::now() + time;
         let has_them = timeout_at(end, attempt).await.unwrap_or(false);
         let weigh = async {
-            self.drain_all(time / 4).await;
-            self.following.look_at_all().await
+            let drained = self.drain_all(time / 4).await;
+            drained.min(self.following.look_at_all().await) == Vouched::ByAll
         };
         if has_them && timeout_at(end.min(Instant::now() + time / 4), weigh).await == Ok(true) {
             self.searched.lock().is_complete = true;
@@ -296,6 +315,7 @@ impl Owner {
     pub fn searched(&self) -> Searched {
         Searched {
             has_found_gain: self.following.has_found_gain(),
+            has_left_gain: self.unsettled.has_come_too_late(),
             ..self.searched.lock().clone()
         }
     }
@@ -327,6 +347,7 @@ impl Owner {
             began_ms,
             self.job_ms(self.search_end()),
         );
+        let mut early_end = None;
         let terms = match start {
             Start::New {
                 carried,
@@ -336,11 +357,11 @@ impl Owner {
             Start::Resumed {
                 rounds,
                 terms,
-                ended,
+                early_end: end,
+                ..
             } => {
                 self.rounds.store(rounds, Relaxed);
-                let picked = &self.following.checked.line().picked_diffs;
-                ended.inspect(|it| late.collect(&self.following, it.clone(), picked));
+                early_end = end.filter(|_| self.following.checked.line().rounds == rounds);
                 match Box::pin(self.leave_lost_rounds(plan.as_ref(), terms, late)).await? {
                     Some(terms) => terms,
                     None => return Ok(()),
@@ -353,12 +374,37 @@ impl Owner {
         };
         let checked = self.following.checked.clone();
         in_background(checked.size(), move || checked.prepare());
-        self.follow(plan.as_ref(), terms, tracks, late).await?;
+        let early_end = match early_end {
+            None => self.follow(plan.as_ref(), terms, tracks, late).await?,
+            recorded => recorded,
+        };
+        if let Some(end) = early_end {
+            self.end_early(end).await;
+        }
         late.settle().await;
-        if self.following.client.has_cluster() {
+        if self.following.client.has_cluster() && !self.may_get_late_gain().await {
             Box::pin(self.conclude(tracks)).await;
         }
         Ok(())
+    }
+
+    /// Records that the search is over. That comes before any region is halted, since a successor would wait in vain
+    /// for a halted one to gain or to be exhausted. Once the search's time is over too, none waits.
+    async fn end_early(&self, end: EarlyEnd) {
+        self.searched.lock().early_end = Some(match end {
+            EarlyEnd::Exhausted => StopReason::Exhausted,
+            EarlyEnd::MinGain => StopReason::MinGain,
+        });
+        let client = &self.following.client;
+        if !client.has_cluster() {
+            return;
+        }
+        tokio::select! {
+            biased;
+            () = wait_for(self.mandate.moments.clone(), |it| it.search_end) => {}
+            // One that is refused waits to be deposed.
+            Ok(()) = commit(client, Command::EndSearch(self.mandate.fence, end)) => {}
+        }
     }
 
     fn has_time_for_a_round(&self, plan: &Plan) -> bool {
@@ -422,14 +468,15 @@ impl Owner {
     }
 
     /// Follows round after round from one with these `terms`, until the last has settled. A round ends early if it
-    /// stays dearer than an ended one, or loses a whole group, even that of a circuit which is not cut.
+    /// stays dearer than an ended one, or loses a whole group, even that of a circuit which is not cut. Tells why the
+    /// search has ended, if of itself.
     async fn follow(
         &self,
         plan: Option<&Plan>,
         mut terms: Terms,
         tracks: &mut Option<Tracks>,
         late: &mut LateGain,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Option<EarlyEnd>> {
         let (checked, control) = (&self.following.checked, self.following.client.control());
         let has_time = |plan: &&Plan| self.has_time_for_a_round(plan);
         let (mut told, mut retry, uncut) = (None, None, Plan::uncut(self.mandate.demand));
@@ -460,8 +507,7 @@ impl Owner {
                 settled = self.await_settling(&line, running, pause, told_now) => settled,
                 () = self.await_low_gain(&mut returns) => {
                     self.retime(line.rounds, [Instant::now(); 2]);
-                    self.searched.lock().early_end = Some(StopReason::MinGain);
-                    return Ok(());
+                    return Ok(Some(EarlyEnd::MinGain));
                 }
                 true = is_cut_short => {
                     if let Some(next) = self.try_to_replace(any_plan, &terms, late).await? {
@@ -478,8 +524,7 @@ impl Owner {
                 .filter(has_time)
                 .filter(|_| may_gain && !period.is_last)
             else {
-                self.searched.lock().early_end = is_exhausted.then_some(StopReason::Exhausted);
-                return Ok(());
+                return Ok(is_exhausted.then_some(EarlyEnd::Exhausted));
             };
             match self.try_to_replace(plan, &terms, late).await? {
                 Some(next) => (terms, told, retry) = (next, None, None),
@@ -554,12 +599,12 @@ impl Owner {
         let left = self.mandate.moments.borrow().cutoff - Instant::now();
         let drained = timeout(WEIGHING, self.drain_all(left.min(WEIGHING))).await;
         self.stop(tracks).await;
-        let is_vouched = self.following.look_at_all().await;
-        self.searched.lock().is_complete = drained.is_ok() && is_vouched;
+        let looked = self.following.look_at_all().await;
+        self.searched.lock().is_complete = drained.is_ok_and(|it| it.min(looked) == Vouched::ByAll);
     }
 
     /// [Drains](drain) the regions, for which there is so much `time`.
-    async fn drain_all(&self, time: Duration) {
+    async fn drain_all(&self, time: Duration) -> Vouched {
         let drain = |region: &Arc<Region>| {
             let (it, region) = (self.following.clone(), region.clone());
             async move {
@@ -568,10 +613,8 @@ impl Owner {
                     .await
             }
         };
-        side_by_side(Vec::from_iter(
-            self.following.checked.line().regions.iter().map(drain),
-        ))
-        .await;
+        let all = Vec::from_iter(self.following.checked.line().regions.iter().map(drain));
+        (side_by_side(all).await.into_iter()).fold(Vouched::ByAll, Vouched::min)
     }
 
     async fn stop(&self, tracks: &mut Option<Tracks>) {

@@ -38,7 +38,9 @@ pub fn stage_checked(
         write(circuit)?;
     }
     let expected = (frame, circuit, library.result_gates());
-    let read = check(read_back(file)?, expected, order).context(WOULD_NOT_VERIFY)?;
+    let text = read_back(file)?;
+    original.check_sealed(&text)?;
+    let read = check(text, expected, order).context(WOULD_NOT_VERIFY)?;
     original.check_device(&read, Form::Lowered)
 }
 
@@ -57,11 +59,9 @@ pub(crate) fn stage_unlowered(
     let effects = input.frame.effects();
     let order =
         (effects.has_measurements()).then(|| MeasurementOrder::of(&input.circuit, &effects));
-    let read = check(
-        read_back(file)?,
-        (&input.frame, &input.circuit, gates),
-        order,
-    );
+    let text = read_back(file)?;
+    let read = (original.check_sealed(&text))
+        .and_then(|()| check(text, (&input.frame, &input.circuit, gates), order));
     Ok(read.and_then(|read| original.check_device(&read, form)))
 }
 

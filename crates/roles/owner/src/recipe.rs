@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::depth::MaxDepth;
 
 /// The first byte of a stored recipe.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = 7;
+/// That of one [of 0.4.0](Recipe::is_of_0_4_0). The rest is the same.
+const FORMAT_OF_0_4_0: u8 = 5;
 /// That of one which [keeps blocks](Recipe::keeps_blocks). The rest is the same.
 const FORMAT_BEFORE_BODIES: u8 = 1;
 /// That of one with zeros, whose list comes next. The rest is a stored recipe without them.
@@ -60,6 +62,8 @@ pub struct Recipe {
     pub is_piece: bool,
     /// Whether it was stored before any block was a body. Its diffs and its result are of that reading.
     pub keeps_blocks: bool,
+    /// Whether it was stored by 0.4.0 or earlier. Its diffs start from the held gates and the bound on depth of that release.
+    pub is_of_0_4_0: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +128,7 @@ impl Recipe {
             zero,
             kept_gates,
             keeps_blocks,
+            is_of_0_4_0,
         } = self.clone();
         let rules = match rules {
             RulesChoice::Auto => StoredRules::Auto,
@@ -169,6 +174,7 @@ impl Recipe {
         }
         bytes.push(match keeps_blocks {
             true => FORMAT_BEFORE_BODIES,
+            false if is_of_0_4_0 => FORMAT_OF_0_4_0,
             false => FORMAT,
         });
         [bytes, stored.to_bytes()].concat()
@@ -201,8 +207,13 @@ impl Recipe {
             [FORMAT_WITH_KEPT_GATES, bits, rest @ ..] => (KeptGates::from_bits(*bits), rest),
             _ => (Some(KeptGates::default()), bytes),
         };
-        let (Some(kept_gates), [format @ (FORMAT | FORMAT_BEFORE_BODIES), bytes @ ..]) =
-            (kept_gates, bytes)
+        let (
+            Some(kept_gates),
+            [
+                format @ (FORMAT | FORMAT_OF_0_4_0 | FORMAT_BEFORE_BODIES),
+                bytes @ ..,
+            ],
+        ) = (kept_gates, bytes)
         else {
             bail!("its options are stored in a format that this release does not know");
         };
@@ -248,6 +259,7 @@ impl Recipe {
             zero,
             kept_gates,
             keeps_blocks: *format == FORMAT_BEFORE_BODIES,
+            is_of_0_4_0: *format != FORMAT,
         })
     }
 }
@@ -382,6 +394,7 @@ mod tests {
             max_depth: MaxDepth::USUAL,
             kept_gates: "cswap,ccx".parse().unwrap(),
             keeps_blocks: true,
+            is_of_0_4_0: true,
         };
         let back = Recipe::from_bytes(&recipe.to_bytes(), None).unwrap();
         assert_eq!(
@@ -397,6 +410,15 @@ mod tests {
             (back.layout, back.syndromes, back.regions, back.seed),
             (LayoutChoice::Free, Syndromes::Free, Some(3), 7)
         );
+    }
+
+    #[test]
+    fn one_that_0_4_0_stored_says_so_and_keeps_its_bytes() {
+        let mut stored = Recipe::default().to_bytes();
+        assert!(!Recipe::from_bytes(&stored, None).unwrap().is_of_0_4_0);
+        stored[0] = 5;
+        let back = Recipe::from_bytes(&stored, None).unwrap();
+        assert!(back.is_of_0_4_0 && back.to_bytes() == stored);
     }
 
     #[test]

@@ -49,7 +49,7 @@ impl Original {
         let mut own = Self::new(reduced.program, self.checker.clone(), self.coupling.clone());
         own.keep_directions_of(&self);
         (own.held, own.depth, own.is_on_a_map) = (held, self.depth.clone(), self.is_on_a_map);
-        own.has_default_depth = self.has_default_depth;
+        (own.has_default_depth, own.executed_depth) = (self.has_default_depth, self.executed_depth);
         self.put_away();
         own.reduction = Some(Reduction {
             input: Box::new(self),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use regraft_job::Follower;
 use regraft_job::link::{Need, StewardLink, cluster_grace_ms};
 use regraft_job::protocol::{Answer, Ask, Quote};
+use regraft_node::Vouched;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
 use tokio::sync::{Notify, watch};
@@ -272,8 +273,8 @@ impl Track {
 
     async fn look(&self) -> Result<(), String> {
         match self.following.look(&self.region).await {
-            Ok(true) => Ok(()),
-            Ok(false) => {
+            Ok(Vouched::ByAll | Vouched::BySurvivors) => Ok(()),
+            Ok(Vouched::ByMinority) => {
                 let nodes = self.following.client.current(self.region.spec()).replicas;
                 let nodes = Vec::from_iter(nodes.iter().map(|it| it.as_str())).join(", ");
                 Err(format!("too few of its replicas on {nodes} answered"))

@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use regraft_diff::Rank;
 use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask, Weighing};
-use regraft_node::{Client, Error, GroupSpec};
+use regraft_node::{Client, Error, GroupSpec, Vouched, have_seats_moved};
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
 use regraft_store::{Best, Generations, Halt, Record, Seat};
@@ -133,8 +133,13 @@ impl Poll {
         true
     }
 
-    /// At a circuit's end, a steward that is silent for so much `patience` gets a [deputy](appoint_deputy).
-    async fn run(client: &Client, group: &GroupSpec, mut patience: Option<Duration>) {
+    /// At a circuit's end, a steward that is silent for so much `patience` gets a [deputy](appoint_deputy). Returns the
+    /// generations of those who have answered.
+    async fn run(
+        client: &Client,
+        group: &GroupSpec,
+        mut patience: Option<Duration>,
+    ) -> Generations {
         let (is_final, mut heard_at) = (patience.is_some(), Instant::now());
         let (mut group, mut pause) = (client.current(group), PAUSES.0);
         let mut poll = Self::new(group.replicas.len(), is_final);
@@ -155,6 +160,7 @@ impl Poll {
             sleep(pause).await;
             pause = PAUSES.1.min(pause + pause / 4);
         }
+        poll.generations
     }
 }
 
@@ -177,12 +183,23 @@ pub(crate) fn appoint_deputy(client: &Client, group: &GroupSpec) {
 }
 
 /// Halts `group`, and returns once extraction has done all that it can with its diffs. A steward that is silent
-/// for so much `patience` gets a deputy.
-pub async fn drain(client: &Client, group: &GroupSpec, patience: Duration) {
+/// for so much `patience` gets a deputy. Tells whose diffs those are.
+pub async fn drain(client: &Client, group: &GroupSpec, patience: Duration) -> Vouched {
     while client.save(group, Record::from(Halt).into()).await.is_err() {
         sleep(PAUSES.1).await;
     }
-    Poll::run(client, group, Some(patience)).await;
+    let mut weighed = Poll::run(client, group, Some(patience)).await;
+    while have_seats_moved(&weighed) {
+        let Some(whole) = client.whole_generations(group).await else {
+            return Vouched::BySurvivors;
+        };
+        // The last merge may have come after that poll.
+        weighed = Poll::run(client, group, Some(patience)).await;
+        if whole.covers(&weighed) && weighed.covers(&whole) {
+            break;
+        }
+    }
+    Vouched::ByAll
 }
 
 /// Returns once extraction has weighed the diffs that `group` has saved so far. While it is searched, a

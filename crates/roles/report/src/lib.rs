@@ -115,6 +115,8 @@ pub enum Unchanged {
     AgainstADirection,
     /// It is deeper than its bound allows.
     TooDeep,
+    /// It adds to an angle so large that its readers would round the sum.
+    RoundedAngle,
 }
 
 /// The pairs of qubits that a result was allowed.

@@ -115,6 +115,10 @@ impl Report {
                 "returned unchanged, since the best result is deeper than --max-depth allows",
                 |circuit| circuit.unchanged == Some(Unchanged::TooDeep),
             ),
+            self.naming(
+                "returned unchanged, since the best result adds to an angle so large that its readers would round the sum",
+                |circuit| circuit.unchanged == Some(Unchanged::RoundedAngle),
+            ),
             self.deepened(),
             self.naming("in a device's gates", |circuit| {
                 Library::builtin_names().skip(1).any(|name| name == circuit.library)

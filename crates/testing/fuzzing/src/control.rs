@@ -25,7 +25,7 @@ fn lead(mut state: State) {
         }
         let now_ms = state.now_ms().saturating_add(1_000);
         let commands = planner.plan(&state, now_ms);
-        state.apply(Proposal::V1 { now_ms, commands });
+        state.apply(Proposal::V2 { now_ms, commands });
     }
 }
 
@@ -52,7 +52,7 @@ pub fn proposal_seeds() -> Vec<Vec<u8>> {
     };
     let commands: Vec<Command> = Vec::from_iter(Placer::new(&state).place(group));
     log.iter()
-        .chain([&Proposal::V1 {
+        .chain([&Proposal::V2 {
             now_ms: 0,
             commands,
         }])

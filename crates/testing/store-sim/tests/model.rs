@@ -177,6 +177,35 @@ mod reseating {
     }
 
     #[test]
+    fn replicas_carry_on_after_a_recovery_in_any_order() {
+        let mut bounds = bounds(0, 1, true);
+        bounds.recovers = true;
+        holds(bounds);
+    }
+
+    #[test]
+    fn a_stale_replica_must_stay_so_after_a_recovery() {
+        use Action::{Follow, Recover, Restart};
+
+        let restore = |at| Restart(at, regraft_store_sim::model::Fate::RolledBack, true);
+        let actions = [
+            Acknowledge(0, 0),
+            Acknowledge(1, 0),
+            Acknowledge(2, 0),
+            restore(0),
+            restore(1),
+            CatchUp(0, vec![1, 3, 4]),
+            Recover,
+            Follow(0),
+        ];
+        let mut bounds = bounds(0, 2, true);
+        bounds.recovers = true;
+        assert!(after(bounds, &actions, Reseating::THREE_COPIES));
+        bounds.promotes_stale = true;
+        assert!(!after(bounds, &actions, Reseating::THREE_COPIES));
+    }
+
+    #[test]
     fn control_must_not_move_a_third_seat() {
         let mut bounds = bounds(3, 0, false);
         let moves = [0, 1, 2].map(|seat| Move(Seat(seat)));
@@ -260,6 +289,41 @@ mod reseating {
         assert!(after(bounds, &actions, Reseating::THREE_COPIES));
         bounds.bug = Some(regraft_store::planted::Bug::SkipSeatConfirmation);
         assert!(!after(bounds, &actions, Reseating::THREE_COPIES));
+    }
+}
+
+mod volunteering {
+    use regraft_store_sim::model::Volunteering;
+    use regraft_store_sim::model::volunteering::Mistake;
+    use stateright::{Checker, HasDiscoveries, Model};
+
+    #[test]
+    fn five_new_disks_always_catch_up_with_what_any_holder_has() {
+        let checker = Volunteering::default()
+            .checker()
+            .threads(4)
+            .spawn_dfs()
+            .join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+
+    #[test]
+    fn each_rule_is_needed() {
+        for (mistake, property) in [
+            (Mistake::NoVolunteer, Volunteering::NO_DEAD_END),
+            (Mistake::EmptyVolunteer, Volunteering::NOT_EMPTY),
+            (Mistake::FormerIgnored, Volunteering::FRESH_READ),
+            (Mistake::HeardUnsaved, Volunteering::FRESH_READ),
+        ] {
+            let checker = Volunteering {
+                restarts: false,
+                mistake: Some(mistake),
+            }
+            .checker();
+            let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into()));
+            checker.spawn_dfs().join().assert_any_discovery(property);
+        }
     }
 }
 

@@ -28,7 +28,8 @@ fn has_reports(folder: &Path) -> bool {
 }
 
 /// The files in `root` and its subfolders, in order. It leaves out what is hidden, subfolders that hold a job's
-/// reports, and the folder `skipped`. Links are followed, but no folder is read twice.
+/// reports, and the folder `skipped`. Links are followed, but no folder is read twice. A subfolder that cannot be
+/// listed is among them in place of its files.
 pub fn files_under(root: &Path, skipped: Option<&Path>) -> io::Result<Vec<PathBuf>> {
     let real = root.canonicalize()?;
     let mut seen = BTreeSet::from_iter(real.ancestors().map(Path::to_owned));
@@ -39,8 +40,8 @@ pub fn files_under(root: &Path, skipped: Option<&Path>) -> io::Result<Vec<PathBu
             continue;
         }
         let mut paths = match regraft_runtime::fs::read_dir(&folder) {
-            Err(cause) if folder != root => {
-                tracing::warn!("{} is left out: {cause}", folder.display());
+            Err(_) if folder != root => {
+                files.push(folder);
                 continue;
             }
             entries => Vec::from_iter(entries?.iter().map(|it| it.path())),
@@ -179,14 +180,17 @@ impl Listing<'_> {
                 let plain = plain_name(it);
                 // `gzip -k` leaves both.
                 let is_a_copy = plain != *it && plain.is_file();
-                has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy
+                // A subfolder that cannot be listed fails as a file that cannot be read does.
+                has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy || it.is_dir()
             });
         }
         let mut added = Vec::new();
         for file in circuits {
+            let mut named = normal(&file)?;
+            named.extend(file.is_dir().then_some("*"));
             let (key, name) = (
                 identity(&file).with_context(cannot_read)?,
-                result_name(normal(&file)?.strip_prefix(base)?),
+                result_name(named.strip_prefix(base)?),
             );
             added.push((key.clone(), file.strip_prefix(path)?.components().count()));
             self.files.entry(key).or_insert((file, name));

@@ -18,7 +18,9 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_circuit::Cost;
-use regraft_control::{Circuit, CircuitId, Ending, JobKey, Kind, Region, Round, Seating, Stored};
+use regraft_control::{
+    Absence, Circuit, CircuitId, Ending, JobKey, Kind, Region, Round, Seating, Stored,
+};
 use regraft_controller::Recency;
 use regraft_diff::Rank;
 use regraft_job::stored::{FileGroup, OwnerAddress, ReportRequest};
@@ -28,6 +30,8 @@ use regraft_owner::weighing::weighed_best;
 use regraft_store::{Best, BlobId, GroupId, Wire, better};
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::marks::missed_mark;
+
 /// The most that a read waits for control.
 const CONTROL_PATIENCE: Duration = Duration::from_secs(3);
 /// How long an owner has to answer, before control is asked whether it has a successor.
@@ -36,8 +40,11 @@ const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 const ASKING_GAPS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
 
 /// The ID that stands for the `circuit` at one `place` of a `job`, from its first round on. It is that of
-/// its first region, unless it was cut from the start. No group has that ID then.
+/// its first region, unless it was cut from the start or is in pieces. No group has that ID then.
 pub fn own_group(job: &str, place: u32, circuit: &Circuit) -> Option<GroupId> {
+    if circuit.split.is_some() {
+        return Some(alias(job, place));
+    }
     Some(match &circuit.rounds.first()?.new[..] {
         [whole] => whole.group,
         _ => alias(job, place),
@@ -187,6 +194,8 @@ pub struct BestReader {
     circuit: Option<Option<(String, u32)>>,
     /// Control's last word.
     decided: Option<(CircuitId, Circuit)>,
+    /// Whether, by that word, a region of any round may lack diffs that absent holders have.
+    awaits_holders: bool,
     /// Those of its final result, once they have been read.
     final_picks: Option<Picks>,
     owner: Option<OwnerAddress>,
@@ -209,6 +218,7 @@ impl BestReader {
             seating: None,
             circuit,
             decided: None,
+            awaits_holders: false,
             final_picks: None,
             owner: None,
             patience,
@@ -306,7 +316,7 @@ impl BestReader {
             }
             _ => Reading::of_group(picks.first().copied().flatten()),
         };
-        reading.is_stale = is_stale || self.is_behind_reported();
+        reading.is_stale = is_stale || self.awaits_holders || self.is_behind_reported();
         (reading, silence.filter(|_| !has_answer))
     }
 
@@ -418,6 +428,9 @@ impl BestReader {
         };
         let id = CircuitId { job, place };
         let brief = in_time(client, client.control().circuit(id)).await?;
+        let mut regions = brief.circuit.rounds.iter().flat_map(|it| &it.new);
+        self.awaits_holders = brief.circuit.ending.is_none()
+            && regions.any(|it| matches!(brief.absences.get(&it.group), Some(Absence::Awaited(_))));
         let ending = &self.decided.insert((id, brief.circuit)).1.ending;
         if let (Some(Ending::Final(_, files)), None) = (ending, &self.final_picks) {
             self.final_picks = final_picks(client, *files).await.ok();

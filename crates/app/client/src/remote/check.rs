@@ -72,7 +72,10 @@ fn examine(
     claimed: &CircuitReport,
 ) -> anyhow::Result<Figures> {
     let proof = bytes_of(proof)?;
-    let (verified, result) = verify(original, input, [&bytes_of(circuit)?, &proof])?;
+    let text = bytes_of(circuit)?;
+    let (verified, result) = verify(original, input, [&text, &proof])?;
+    original.check_sealed(&text)?;
+    drop(text);
     let after = Counts::of(
         &result.circuit,
         original.checker.library().result_gates(),
@@ -83,7 +86,9 @@ fn examine(
     if stands_in && !is_baseline(original, (&verified, &proof), (&result, after))? {
         return Err(match claimed.unchanged {
             Some(_) => refusal("is not the input that it is said to be"),
-            None if !original.allows_depth(|| after.two_qubit_depth) => {
+            None if !original.allows_depth(|| after.two_qubit_depth)
+                || !original.allows_run_of(&result.circuit) =>
+            {
                 refusal("is deeper than --max-depth allows")
             }
             None => refusal("is worse than its input as that is written"),

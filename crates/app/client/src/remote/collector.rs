@@ -4,6 +4,7 @@ mod imported;
 mod look_ahead;
 mod meter;
 mod pieces;
+mod recording;
 mod stand_in;
 
 use std::iter::zip;
@@ -33,9 +34,11 @@ use tokio::time::sleep;
 
 use self::meter::{Meter, Metered};
 pub(super) use self::pieces::Pieces;
-pub(super) use self::stand_in::{Search, StandIn};
+pub(super) use self::recording::{Draft, Shelf, unrecorded};
+pub(super) use self::stand_in::{Made, Search, StandIn};
 use super::check::check;
 use super::groups::{Memo, Transfers};
+use super::shown::Shown;
 use crate::bytes_of;
 use crate::deadline::GLANCE;
 use crate::destination::{Destination, Verdict};
@@ -68,6 +71,8 @@ pub(super) struct Wanted {
     pub coupling: Option<CouplingChoice>,
     /// What has been found of the pair that it is to replace.
     pub earlier: Option<Verdict>,
+    /// If it may fall short of this, it replaces no cheaper pair, not even with `--force`.
+    pub shown: Shown,
 }
 
 /// A result that waits beside its place to be checked.
@@ -321,8 +326,7 @@ impl Collector {
                 async { tokio::try_join!(group.input(result.input), group.read(&result.report)) };
             let (input, part) = self.step(both).await?;
             let part = Part::from_json(&part).context("its stored report cannot be read")?;
-            let mut recipe = self.recipe(group, &input).await?;
-            recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
+            let recipe = self.recipe(group, &input).await?;
             anyhow::Ok((input, part, recipe))
         };
         let earnings = async {
@@ -405,12 +409,13 @@ impl Collector {
     ) -> anyhow::Result<Part> {
         let Downloaded {
             mut part,
-            recipe,
+            mut recipe,
             staged,
             metered,
             layout,
             ..
         } = files;
+        recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
         let paths = self.paths(&wanted.name)?;
         let pair = (staged.as_ref()).map_or(paths, |(circuit, proof)| {
             [circuit, proof].map(|it| it.part().expect("it was written").into())
@@ -455,6 +460,9 @@ impl Collector {
         let mut kept = None;
         if let Some((circuit, proof)) = staged {
             destination.recall(wanted.earlier.clone());
+            if wanted.shown.may_beat(figures.after.cost()) {
+                destination.spare_cheaper();
+            }
             let pair = Pair {
                 circuit,
                 proof,

@@ -10,7 +10,7 @@ use regraft_node::Client;
 use regraft_runtime::collections::HashMap;
 use tokio::time::{sleep, timeout};
 
-use super::status::{CircuitStatus, JobState, JobStatus};
+use super::status::{CircuitState, CircuitStatus, JobState, JobStatus};
 use super::survey::Survey;
 use crate::standing::Standing;
 
@@ -94,10 +94,34 @@ pub async fn job(client: &Client, id: &str) -> anyhow::Result<JobStatus> {
             ..CircuitStatus::of(circuit).within(&news.summary, *place)
         }
     });
-    Ok(JobStatus {
+    let mut job = JobStatus {
         details: Some(details.collect()),
         ..JobStatus::of(&news.summary, control.now_ms())
-    })
+    };
+    if news.summary.failed > 0 {
+        prefer_noted_results(client, &mut job).await;
+    }
+    Ok(job)
+}
+
+/// After a restore or a recovery, control may fail a circuit that had a result. `fetch` gives that, so it counts here too.
+async fn prefer_noted_results(client: &Client, job: &mut JobStatus) -> Option<()> {
+    let survey = timeout(client.patience(), Survey::take(client, &job.id)).await;
+    for entry in survey.ok()?.ok()?.entries {
+        let noted = CircuitStatus::of(&entry.notes.to_circuit());
+        let has_result = matches!(noted.state, CircuitState::Final | CircuitState::Stale);
+        let shown = job.details.as_mut()?.get_mut(entry.place as usize)?;
+        if shown.state == CircuitState::Failed && has_result {
+            job.circuits.failed -= 1;
+            job.circuits.uploaded += u32::from(entry.decided.is_some_and(|it| it.input.is_none()));
+            job.circuits.stale += u32::from(noted.state == CircuitState::Stale);
+            // As in control's sums, a circuit whose first cost is not known has no gain.
+            job.two_qubit_before += noted.two_qubit.unwrap_or(0);
+            job.two_qubit += noted.two_qubit.unwrap_or(0);
+            (shown.state, shown.two_qubit, shown.error) = (noted.state, noted.two_qubit, None);
+        }
+    }
+    Some(())
 }
 
 /// Has a job finish now, with what it has found. One that has finished stays as it is.
@@ -131,8 +155,8 @@ pub async fn undelete(client: &Client, id: &str) -> anyhow::Result<bool> {
             Fate::Hidden(job) => job,
             Fate::Listed(_) | Fate::Forgotten(_) => return Ok(false),
             Fate::Purged(None) => bail!("job {id} has been purged, so it cannot be had back"),
-            Fate::Purged(Some(node)) => {
-                bail!("job {id} was purged early, since the disk of {node} was short of room")
+            Fate::Purged(Some(nodes)) => {
+                bail!("job {id} was purged early, since {nodes} ran short of room")
             }
             Fate::Unknown => {
                 bail!("there is no job {id}, and none was deleted in the last seven days")

@@ -11,8 +11,8 @@ use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use regraft_check::ProofError;
-use regraft_control::{JobKey, Stored};
-use regraft_job::stored::{Attachment, FileGroup, Writer, attachment};
+use regraft_control::{Circuit, CircuitId, JobKey, Stored};
+use regraft_job::stored::{Attachment, FileGroup, Notes, Writer, attachment};
 use regraft_node::Client;
 use regraft_owner::carrying::OUT_OF_TIME;
 use regraft_owner::earlier::{Candidate, Claims, EarlierProof, EarlierProofs, Fingerprint, Role};
@@ -24,7 +24,9 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::control::{find, summaries};
+use super::fetch::best_so_far;
 use super::groups::{self, Memo};
+use super::shown::Shown;
 use super::survey::files_of;
 use crate::deadline::GRACE;
 use crate::inputs::InputFile;
@@ -141,12 +143,17 @@ impl Earlier {
         (!proofs.is_empty()).then(|| EarlierProofs { source, proofs }.encode())
     }
 
-    /// The job of this `name` that has finished last, and has a result.
+    /// The job of this `name` that has finished last, and has a result. One that is postponed counts from its deadline.
     async fn latest(&self, name: &Option<String>) -> anyhow::Result<String> {
         let jobs = summaries(&self.client).await?.into_iter();
         let namesakes =
             jobs.filter(|it| it.submission.name == *name && it.failed + it.imported < it.circuits);
-        let finished = namesakes.filter_map(|it| Some((it.finished_ms?, it.submission.id)));
+        let finished = namesakes.filter_map(|it| {
+            let end_ms = it
+                .finished_ms
+                .or(it.is_postponed.then_some(it.deadline_ms))?;
+            Some((end_ms, it.submission.id))
+        });
         Ok(finished
             .max()
             .context("no job of this --name has finished")?
@@ -154,14 +161,16 @@ impl Earlier {
     }
 
     async fn of_job(&self, id: &str, proofs: &Mutex<Vec<EarlierProof>>) -> anyhow::Result<()> {
-        let (_, job) = find(&self.client, id).await?;
-        let results = job
-            .circuits
-            .into_iter()
-            .filter_map(|it| Some((files_of(&it.ending?)?, it.name)));
+        let (key, job) = find(&self.client, id).await?;
+        let is_over = job.deadline_ms() <= self.client.control().now_ms();
+        let (ended, mut postponed): (Vec<_>, Vec<_>) =
+            ((0..).zip(job.circuits)).partition(|it| it.1.ending.is_some());
+        postponed.retain(|_| is_over);
+        let results =
+            (ended.into_iter()).filter_map(|(_, it)| Some((files_of(&it.ending?)?, it.name)));
         let results = Vec::from_iter(results);
         ensure!(
-            !results.is_empty(),
+            !results.is_empty() || !postponed.is_empty(),
             "job {id} has no final results; fetch it, and give the folder"
         );
         let read = |(files, name): (Stored, String)| async move {
@@ -185,11 +194,47 @@ impl Earlier {
             });
             anyhow::Ok(())
         };
-        let reads = stream::iter(results)
-            .map(read)
-            .buffer_unordered(MANIFESTS_AT_ONCE);
-        let outcomes: Vec<_> = reads.collect().await;
+        let read = &read;
+        let read_stale = |(place, circuit): (u32, Circuit)| async move {
+            match self
+                .stale_best(CircuitId { job: key, place }, &circuit)
+                .await?
+            {
+                Some(files) => read((files, circuit.name)).await,
+                None => Ok(()),
+            }
+        };
+        let reads = stream::iter(results).map(read);
+        let stale_reads = stream::iter(postponed).map(read_stale);
+        let outcomes = stream::select(
+            reads.buffer_unordered(MANIFESTS_AT_ONCE),
+            stale_reads.buffer_unordered(MANIFESTS_AT_ONCE),
+        );
+        let outcomes: Vec<_> = outcomes.collect().await;
         anyhow::Result::from_iter(outcomes).context("some of its results cannot be read")
+    }
+
+    /// The cheapest copy of a `circuit` that has not ended, if it has any gain.
+    async fn stale_best(&self, id: CircuitId, circuit: &Circuit) -> anyhow::Result<Option<Stored>> {
+        let Some(input) = circuit.input.filter(|_| !circuit.rounds.is_empty()) else {
+            return Ok(None);
+        };
+        let group = FileGroup::locate(&self.client, input.files.group).await?;
+        let mut notes = Notes::from_iter(group.notes().await?);
+        let notes = notes.circuits.entry(id.place).or_default();
+        let mut asked = None;
+        if circuit.owner.is_some() {
+            let shown = Shown::of(Some(circuit), notes);
+            let best = best_so_far(&self.client, (id, &group), (shown, notes));
+            asked = best.await.ok();
+        }
+        let best = asked.or(notes.best).map(|it| it.files);
+        ensure!(
+            best.is_some() || circuit.best.is_none(),
+            "no copy of the best of {} is saved; fetch it, and give the folder",
+            circuit.name
+        );
+        Ok(best)
     }
 
     /// The proofs that the cluster still has of the job whose report is in `folder`.

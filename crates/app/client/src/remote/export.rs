@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use regraft_check::{Checker, Spill};
 use regraft_circuit::Cost;
 use regraft_circuit::codec::Reader;
-use regraft_control::Kind;
+use regraft_control::{Kind, Seating};
 use regraft_files::Staged;
 use regraft_node::{Client, GroupSpec};
 use regraft_owner::{Buffers, Capacity, CheckedCircuit, Following, Original, Scratch};
@@ -18,8 +18,9 @@ use regraft_runtime::task::block_in_place;
 use regraft_runtime::thread::Pool;
 use regraft_store::{Libraries, Root};
 
-use super::best::{BestReader, Named, Reading, circuit_of};
+use super::best::{BestReader, Named, Reading, circuit_of, missed_mark};
 use super::fetch::fetch_one;
+use super::shown::OUT_OF_REACH;
 
 /// How much memory the ledger and the rewrites that wait for the proof may each take.
 const BUFFER_BYTES: usize = 256 << 20;
@@ -34,6 +35,8 @@ pub struct Exported {
     pub reading: Reading,
     /// Its library, if it has yet to be verified against the input.
     pub unverified: Option<Arc<Library>>,
+    /// Why it may be worse than a best that was reported or fetched.
+    pub shortfall: Option<String>,
 }
 
 /// Writes into `folder`. A job's circuit is fetched, and checked against `input`. Needs a multi-threaded
@@ -51,7 +54,7 @@ pub async fn export(
             let group = client.true_seats(&group).await?;
             let seating = client.seating(&group).await?;
             match seating.kind {
-                Kind::Bare => return export_bare(client, &group, reader, folder).await,
+                Kind::Bare => return export_bare(client, (&group, &seating), reader, folder).await,
                 Kind::Files => bail!("that group holds files of the job {}: use `fetch`", seating.job_id),
                 Kind::Region(_) => circuit_of(&seating).with_context(|| {
                     let circuit = seating.name.split('/').next().unwrap_or_default();
@@ -61,14 +64,14 @@ pub async fn export(
         }
     };
     let mut reading = reader.read().await.0;
-    let report = fetch_one(client, (&job, place), input, folder)
-        .await?
-        .circuit;
+    let (part, shortfall) = fetch_one(client, (&job, place), input, folder).await?;
+    let report = part.circuit;
     (reading.cost, reading.is_stale) = (Some(cost_of(&report.after)), report.stale);
     Ok(Exported {
         circuit: folder.join(report.name),
         reading,
         unverified: None,
+        shortfall,
     })
 }
 
@@ -78,12 +81,20 @@ fn cost_of(counts: &Counts) -> Cost {
 
 async fn export_bare(
     client: &Client,
-    group: &GroupSpec,
+    (group, seating): (&GroupSpec, &Seating),
     mut reader: BestReader,
     folder: &Path,
 ) -> anyhow::Result<Exported> {
     let (mut reading, silence) = reader.read().await;
     silence.map_or(Ok(()), Err)?;
+    let missed = match reading.is_stale {
+        true => missed_mark(client, seating, &reading).await,
+        false => None,
+    };
+    let shortfall = missed.map(|it| {
+        let (two_qubit, gates) = (it.two_qubit, it.gates);
+        format!("{OUT_OF_REACH}: a read has shown {two_qubit} two-qubit gates among {gates}")
+    });
     let group = &match reading.spare {
         Some(spare) => client.locate(spare).await?,
         None => group.clone(),
@@ -117,6 +128,7 @@ async fn export_bare(
         circuit,
         reading,
         unverified,
+        shortfall,
     })
 }
 

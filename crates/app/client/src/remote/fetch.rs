@@ -1,23 +1,27 @@
 //! Writes the results of a job, finished or not.
 
+mod unfinished;
+
 use std::collections::BTreeMap;
 use std::iter::zip;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, stream};
-use regraft_control::{Circuit, CircuitId, Ending, Kind, Seating, Stored};
-use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes, ResultRequest, SavedResult};
+use regraft_control::{Circuit, CircuitId, Ending, Seating, Stored};
+use regraft_job::stored::{FileGroup, Note, Notes};
 use regraft_node::Client;
-use regraft_owner::{CouplingChoice, stored_layout, stored_library};
+use regraft_owner::CouplingChoice;
 use regraft_report::{Failure, Part, Report, StopReason};
 use regraft_runtime::collections::HashMap;
+use regraft_runtime::time::Instant;
 use regraft_upgrade::{Source, needs_its_files};
 use tokio::sync::OnceCell;
 
-use super::collector::{Collector, Pieces, Search, Wanted};
+pub(super) use self::unfinished::best_so_far;
+use super::collector::{Collector, Wanted};
 use super::control::{answer, is_gone};
 use super::inquest::Inquest;
 use super::survey::{Entry, Survey};
@@ -76,6 +80,7 @@ pub async fn fetch(
         survey,
         census: OnceCell::new(),
         inquest: OnceCell::new(),
+        waiting_since: OnceLock::new(),
     };
     standing.expect(circuits);
     let (deadline, standing) = (&deadline, &standing);
@@ -117,19 +122,22 @@ pub async fn fetch(
     })
 }
 
-/// Like [`fetch`] for the circuit at one `place`, which is checked against `input`.
+/// Like [`fetch`] for the circuit at one `place`, which is checked against `input`. Also returns its fault, if it
+/// may be worse than a best that was shown.
 pub(super) async fn fetch_one(
     client: &Client,
     (id, place): (&str, u32),
     input: &Path,
     out: &Path,
-) -> anyhow::Result<Part> {
-    let standing = Arc::new(Standing::new(regraft_runtime::time::Instant::now()));
+) -> anyhow::Result<(Part, Option<String>)> {
+    let standing = Arc::new(Standing::new(Instant::now()));
     let (deadline, cores) = (
         Arc::new(Deadline::new(standing, None)),
         regraft_runtime::thread::Pool::shared().threads(),
     );
-    let resources = Resources::within(deadline, out, 1, cores, false, false)?;
+    let folder = out.to_owned();
+    let open = move || Resources::within(deadline, &folder, 1, cores, false, false);
+    let resources = regraft_runtime::task::spawn_blocking(open).await??;
     let mut survey = Survey::take(client, id).await?;
     survey.entries.retain(|it| it.place == place);
     let entry = survey
@@ -152,8 +160,12 @@ pub(super) async fn fetch_one(
         survey,
         census: OnceCell::new(),
         inquest: OnceCell::new(),
+        waiting_since: OnceLock::new(),
     };
-    fetch.circuit(&entry).await
+    let part = fetch.circuit(&entry).await?;
+    let may_fall_short = entry.decided.is_none() || entry.shown().shortfall(&part).is_some();
+    let fault = (part.circuit.fault.clone()).filter(|_| part.circuit.stale && may_fall_short);
+    Ok((part, fault))
 }
 
 /// Like [`fetch`] for one circuit of the job `id`. It has failed for this `cause`, and control has it as `decided`.
@@ -187,35 +199,9 @@ pub(super) async fn fetch_failed(
         },
         census: OnceCell::new(),
         inquest: OnceCell::new(),
+        waiting_since: OnceLock::new(),
     };
     fetch.failed(&entry, cause).await
-}
-
-/// What an unfinished `circuit` has so far: what its owner saves when it is asked, or has saved at its
-/// end. Also brings its `notes` up to date, so they may show that it has finished.
-pub(super) async fn best_so_far(
-    client: &Client,
-    (circuit, group): (CircuitId, &FileGroup),
-    notes: &mut CircuitNotes,
-) -> anyhow::Result<SavedResult> {
-    let mut asked = None;
-    let mut answer = Err(anyhow!("no node has begun on it yet"));
-    // A successor may have taken over meanwhile.
-    while notes.ending.is_none() && !notes.best.is_some_and(|it| it.is_last) && notes.owner != asked
-    {
-        let Some(owner) = &notes.owner else { break };
-        answer = ResultRequest(circuit).send(client, owner).await;
-        if let Ok(now) = answer {
-            // More gain may be spelt in more gates.
-            return Ok(notes.best.filter(|it| it.cost < now.cost).unwrap_or(now));
-        }
-        asked = notes.owner.clone();
-        let mut all = Notes::from_iter(group.notes().await.unwrap_or_default());
-        if let Some(newer) = all.circuits.remove(&circuit.place) {
-            *notes = newer;
-        }
-    }
-    notes.best.filter(|it| it.is_last).map_or(answer, Ok)
 }
 
 struct Fetch<'a> {
@@ -230,6 +216,8 @@ struct Fetch<'a> {
     census: OnceCell<Vec<Seating>>,
     /// Likewise what is wrong with the nodes.
     inquest: OnceCell<Inquest>,
+    /// When an owner was first waited for.
+    waiting_since: OnceLock<Instant>,
 }
 
 impl Fetch<'_> {
@@ -291,6 +279,7 @@ impl Fetch<'_> {
             file: self.file(entry)?,
             coupling: self.files.coupling.clone(),
             earlier: None,
+            shown: entry.shown(),
         })
     }
 
@@ -335,141 +324,5 @@ impl Fetch<'_> {
                 Some("a part of its search is lost, and this is what survives".into());
         }
         Ok(part)
-    }
-
-    /// The best that was reported of a circuit which has then failed, for this `cause`.
-    async fn failed(&self, entry: &Entry, cause: &str) -> anyhow::Result<Part> {
-        let decided = entry.decided.as_ref().filter(|it| it.best.is_some());
-        let input = decided.and_then(|it| it.input).context(cause.to_owned())?;
-        let best = self.without_owner(entry, input.files, anyhow!("it has failed"));
-        let mut part = best.await.context(cause.to_owned())?;
-        (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fault);
-        part.circuit.fault = Some(cause.into());
-        Ok(part)
-    }
-
-    /// The cheaper of what the client can check itself, and of what owners have saved.
-    async fn without_owner(
-        &self,
-        entry: &Entry,
-        input: Stored,
-        cause: anyhow::Error,
-    ) -> anyhow::Result<Part> {
-        let own = Box::pin(self.stand_in(entry, input, cause)).await;
-        let is_better = |it: &SavedResult| {
-            !own.as_ref()
-                .is_ok_and(|own| own.circuit.after.cost() <= it.cost)
-        };
-        match entry.notes.best.filter(is_better) {
-            Some(saved) => self.collect(entry, saved.files).await,
-            None => own,
-        }
-    }
-
-    async fn unfinished(&self, entry: &Entry) -> anyhow::Result<Part> {
-        let (decided, mut notes) = (entry.decided.as_ref(), entry.notes.clone());
-        let input = decided.map_or(notes.input, |it| Some(it.input?.files));
-        let input =
-            input.context("it has not been sent: its client stopped first, or is still at it")?;
-        let (group, job, place) = (self.group(input)?, self.survey.key, entry.place);
-        let best = best_so_far(self.client, (CircuitId { job, place }, &group), &mut notes).await;
-        if let Some(ending) = &notes.ending {
-            return self.finished(entry, ending).await;
-        }
-        let mut part = match best {
-            Ok(best) => self.collect(entry, best.files).await?,
-            Err(cause) => {
-                let entry = Entry {
-                    notes,
-                    ..entry.clone()
-                };
-                self.without_owner(&entry, input, cause).await?
-            }
-        };
-        (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fetched);
-        Ok(part)
-    }
-
-    /// For an owner that gives no result, for this `cause`.
-    async fn stand_in(
-        &self,
-        entry: &Entry,
-        input: Stored,
-        cause: anyhow::Error,
-    ) -> anyhow::Result<Part> {
-        let (group, decided) = (self.group(input)?, entry.decided.as_ref());
-        let manifest = group.input(input.manifest).await?;
-        // Control may have forgotten the pieces, but it must be there to find their groups.
-        let noted = entry.notes.split.as_ref().filter(|_| self.survey.is_over);
-        if let Some(split) = decided.map_or(noted, |it| it.split.as_ref()) {
-            let pieces = match decided {
-                Some(_) => Pieces::Decided(self.survey.key),
-                None => Pieces::Noted(&self.survey.pieces),
-            };
-            let wanted = self.wanted(entry, input)?;
-            return (self
-                .collector
-                .join_pieces((pieces, split), &wanted, manifest))
-            .await;
-        }
-        let recipe = self.collector.recipe(&group, &manifest).await?;
-        let noted = entry.notes.first_rounds();
-        let rounds = decided.map_or(&noted, |it| &it.rounds);
-        let (library, layout) = (stored_library(rounds), stored_layout(&group, rounds).await?);
-        let file = InputFile::new(
-            manifest.path.into(),
-            entry.name.clone(),
-            manifest.text.bytes,
-        );
-        let text = || async {
-            match self.file(entry)? {
-                Some(file) => regraft_runtime::task::spawn_blocking(move || file.text()).await?,
-                None => group.read(&manifest.text).await,
-            }
-        };
-        let stand_in = self
-            .collector
-            .stand_in(file, (recipe, library, layout), text)
-            .await?;
-        let mut groups = Vec::new();
-        if decided.is_none() {
-            let census = || self.client.census(Some(self.id));
-            let all = self.census.get_or_init(census).await.iter();
-            groups.extend(
-                all.filter(|it| it.kind == Kind::Region(entry.place))
-                    .cloned(),
-            );
-        }
-        let search = Search {
-            rounds,
-            best: decided.and_then(|it| it.best.as_ref()),
-            groups: &groups,
-        };
-        stand_in.follow(search).await;
-        let mut part = (self.collector.write(stand_in, StopReason::Fetched, None)).await?;
-        // The bare input must not pass for a best that has gained.
-        if part.circuit.proof.diffs == 0 && decided.is_none_or(|it| it.cost() < it.first_cost()) {
-            let loss = self.loss(decided, &groups).await;
-            let cause = loss.unwrap_or_else(|| format!("{cause:#}"));
-            part.circuit.fault = Some(format!("its best so far is out of reach: {cause}"));
-        }
-        Ok(part)
-    }
-
-    /// What is wrong with the nodes that hold the regions of a circuit, if anything is. Those are the ones that
-    /// control has `decided`, or else the `groups` that nodes have.
-    async fn loss(&self, decided: Option<&Circuit>, groups: &[Seating]) -> Option<String> {
-        let mut groups = groups.to_vec();
-        if let Some(circuit) = decided {
-            let located = answer(self.client, self.client.control().locate(&circuit.regions));
-            groups.extend(located.await.ok()?.into_iter().flatten());
-        }
-        let survey = async || {
-            let inquest = Inquest::default();
-            inquest.survey(self.client).await;
-            inquest
-        };
-        let seats = Vec::from_iter(groups.into_iter().map(|it| it.seats));
-        self.inquest.get_or_init(survey).await.loss(&seats)
     }
 }

@@ -53,6 +53,8 @@ pub(super) struct Progress {
     pub holdup: Option<Holdup>,
     /// Whether it has ever said that no node has room for its owner.
     pub has_lacked_room: bool,
+    /// Whether the user has been told that no node can see it through.
+    has_warned: bool,
     pub urgency: Urgency,
     /// When control first told of its input.
     pub uploaded_at: Option<Instant>,
@@ -84,6 +86,8 @@ struct Heard {
     round_trip: Option<Duration>,
     /// When a circuit was last sent, opened or found better, in the command's time.
     advanced: Duration,
+    /// Whether the job is over, but for circuits that cannot go on.
+    is_postponed: bool,
 }
 
 impl Heard {
@@ -137,6 +141,7 @@ impl<'a> Following<'a> {
                 finish_at: now,
                 round_trip: None,
                 advanced: standing.elapsed(),
+                is_postponed: false,
             }),
             groups: Mutex::new(vec![BTreeMap::new(); count]),
             unlocated: Mutex::default(),
@@ -284,14 +289,20 @@ impl<'a> Following<'a> {
 
     fn take(&self, news: JobNews, took: Duration) {
         let (mut heard, mut schedule) = (self.heard.lock(), self.schedule.lock());
-        heard.at = Instant::now();
+        (heard.at, heard.is_postponed) = (Instant::now(), news.summary.is_postponed);
         heard.note_round_trip(took);
         self.standing.show(&news.summary);
         let now_s = self.standing.elapsed().as_secs_f64();
         for (place, progress) in (0..).zip(&self.circuits) {
             progress.send_if_modified(|it| {
                 it.holdup = news.summary.holdups.get(&place).cloned();
-                it.has_lacked_room |= matches!(it.holdup, Some(Holdup::NoRoom(_)));
+                if let Some(holdup @ (Holdup::TooLarge(_) | Holdup::Declined(..))) = &it.holdup
+                    && !std::mem::replace(&mut it.has_warned, true)
+                {
+                    tracing::warn!("{}: {holdup}", self.upload.inputs[place as usize].name);
+                }
+                it.has_lacked_room |=
+                    matches!(it.holdup, Some(Holdup::NoRoom(_) | Holdup::TooLarge(_)));
                 false
             });
         }
@@ -365,7 +376,7 @@ impl<'a> Following<'a> {
 
         let silence = heard.at.elapsed();
         let least = match is_stopping.then(|| heard.finish_at.elapsed()) {
-            _ if self.standing.fault.get().is_some() => Urgency::Over,
+            _ if self.standing.fault.get().is_some() || heard.is_postponed => Urgency::Over,
             Some(waited)
                 if waited >= stopping_time(self.upload.inputs.first().map_or(0, |it| it.gates)) =>
             {
@@ -397,7 +408,11 @@ impl<'a> Following<'a> {
                 left_s if left_s <= lead_s && silence >= SILENCE => Urgency::Near,
                 _ => Urgency::Far,
             };
-            let urgency = urgency.min(most).max(without_control).max(least);
+            let mut urgency = urgency.min(most).max(without_control).max(least);
+            // Its last owner has left a copy.
+            if matches!(progress.borrow().holdup, Some(Holdup::Absent(_))) {
+                urgency = urgency.max(Urgency::Late);
+            }
             progress.send_if_modified(|it| {
                 let has_risen = urgency > it.urgency;
                 it.urgency = it.urgency.max(urgency);

@@ -3,6 +3,10 @@
 //! It looks only at the first word of each statement, so it is ten times as fast as reading, and takes
 //! any bytes. A file's size alone misses by orders of magnitude where gates are defined or broadcast.
 
+use std::pin::pin;
+
+use futures_util::{Stream, TryStreamExt};
+use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_runtime::collections::HashMap;
 
 const MAX_WORD_BYTES: usize = 256;
@@ -50,6 +54,23 @@ impl GateCount {
         let mut count = Self::default();
         count.scan(text);
         count.gates
+    }
+
+    /// The `guess` from a text's length, unless that is too much to hold whole. Then its `parts` are counted, until
+    /// they are too much as well.
+    pub async fn of_long(
+        guess: u64,
+        parts: impl Stream<Item = anyhow::Result<Vec<u8>>>,
+    ) -> anyhow::Result<u64> {
+        let (mut count, mut parts) = (Self::default(), pin!(parts));
+        while guess > MAX_WHOLE_GATES as u64 && count.gates <= MAX_WHOLE_GATES as u64 {
+            match parts.try_next().await? {
+                Some(part) => count.scan(&part),
+                None => return Ok(count.gates),
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(guess)
     }
 
     /// The count so far.

@@ -179,6 +179,8 @@ pub(super) struct Upload {
     pub inputs: Vec<InputFile>,
     /// The group and the manifest of each that is saved.
     pub saved: Vec<OnceLock<(FileGroup, Input)>>,
+    /// The hash of the text of each that is saved. Its file may have changed since.
+    pub texts: Vec<OnceLock<[u8; 32]>>,
     pub earlier: Earlier,
     /// The file of rewrites to start from.
     pub rewrites: Option<Vec<u8>>,
@@ -262,6 +264,7 @@ impl Upload {
             id,
             key,
             saved: inputs.iter().map(|_| OnceLock::new()).collect(),
+            texts: inputs.iter().map(|_| OnceLock::new()).collect(),
             earlier: Earlier::new(client, key),
             rewrites: None,
             runs,
@@ -412,7 +415,9 @@ impl Upload {
         ensure!(text.bytes <= MAX_TEXT_BYTES, too_long());
         let owner_bytes = owner_bytes(text.bytes, count.lock().gates(), &self.batch.recipe);
 
-        let resumed = match input.gates > self.batch.recipe.max_whole() as u64 {
+        // A long text may have few gates.
+        let gates = input.gates.min(count.lock().gates());
+        let resumed = match gates > self.batch.recipe.max_whole() as u64 {
             true => Ok(None),
             false => self.earlier.to_resume(&input.name, &mut writer).await,
         };
@@ -433,6 +438,7 @@ impl Upload {
         }
         let files = writer.input(place as u32, &manifest);
         writer.save().await.map_err(explain)?;
+        self.texts[place].get_or_init(|| manifest.text.hash);
         let group = group.with_patience(self.client.patience());
         Ok((group, Input { files, owner_bytes }))
     }

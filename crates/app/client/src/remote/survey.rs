@@ -12,6 +12,7 @@ use regraft_store::GroupId;
 use tokio::time::sleep;
 
 use super::control::{answer, explained};
+use super::shown::Shown;
 use super::status::{CircuitCounts, CircuitState, CircuitStatus, JobStatus};
 
 /// How long control has to answer before the nodes are asked as well.
@@ -41,6 +42,10 @@ impl Entry {
     pub fn ending(&self) -> Option<&Ending> {
         let decided = || self.decided.as_ref()?.ending.as_ref();
         self.notes.ending.as_ref().or_else(decided)
+    }
+
+    pub fn shown(&self) -> Shown {
+        Shown::of(self.decided.as_ref(), &self.notes)
     }
 }
 

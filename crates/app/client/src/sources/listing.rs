@@ -1,13 +1,16 @@
 //! Which proofs the folder of `--from` stands for: its own, and those that its mark names elsewhere.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
 use regraft_owner::earlier::Role;
 use regraft_runtime::collections::HashSet;
 
-use super::unfinished::{Entry, Mark};
+use super::unfinished::{Entry, Mark, real_path};
+use super::warn;
 use crate::headroom::Headroom;
 use crate::inputs::{InputFile, files_under};
 use crate::source::Source;
@@ -18,33 +21,51 @@ pub(crate) fn is_folder(from: &Path) -> bool {
     from.exists() || from.to_str().is_none_or(|it| it.contains('/'))
 }
 
+/// The real paths of the folders that are there, but may have proofs that could not be listed.
+pub(super) type Unlisted = BTreeSet<PathBuf>;
+
+fn may_pass(error: &io::Error) -> bool {
+    !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
 /// The proofs in `folder` and its subfolders, in order of name, each with its name in a mark.
-fn list(folder: &Path, headroom: &Arc<Headroom>) -> std::io::Result<Vec<(Source, Entry)>> {
-    let real = folder.canonicalize()?;
-    let open = |path: &Path| {
-        let stem = stem_of(path.strip_prefix(folder).ok()?)?;
-        Some((
-            Source::at(path, &stem, headroom)?,
-            Entry::proof(&real, &stem),
-        ))
+fn list(
+    folder: &Path,
+    headroom: &Arc<Headroom>,
+    unlisted: &mut Unlisted,
+) -> io::Result<Vec<(Source, Entry)>> {
+    let real = real_path(folder)?;
+    let paths = files_under(folder, None).inspect_err(|cause| {
+        unlisted.extend(may_pass(cause).then(|| real.clone()));
+    })?;
+    let open = |path: &PathBuf| {
+        let stem = stem_of(path.strip_prefix(folder).ok()?);
+        let source = stem.and_then(|it| Source::at(path, &it, headroom));
+        if source.is_none()
+            && path
+                .metadata()
+                .map_or_else(|it| may_pass(&it), |it| it.is_dir())
+        {
+            warn(path, "it cannot be read");
+            unlisted.insert(real.clone());
+        }
+        let entry = Entry::proof(&real, &source.as_ref()?.stem);
+        Some((source?, entry))
     };
-    Ok(files_under(folder, None)?
-        .iter()
-        .filter_map(|it| open(it))
-        .collect())
+    Ok(paths.iter().filter_map(open).collect())
 }
 
 /// The proofs that `mark` names.
-pub(super) fn marked<'a>(
-    mark: &'a Mark,
-    headroom: &'a Arc<Headroom>,
-) -> impl Iterator<Item = (Source, Entry)> {
-    let proofs = mark
-        .folders()
-        .into_iter()
-        .flat_map(|it| list(it, headroom))
+pub(super) fn marked(
+    mark: &Mark,
+    headroom: &Arc<Headroom>,
+    unlisted: &mut Unlisted,
+) -> Vec<(Source, Entry)> {
+    let folders = mark.folders().into_iter();
+    let proofs = folders
+        .flat_map(|it| list(it, headroom, unlisted))
         .flatten();
-    proofs.filter(|(_, entry)| mark.has(entry))
+    proofs.filter(|(_, entry)| mark.has(entry)).collect()
 }
 
 /// Those of a `folder` that has this `mark`, each in its role for these `inputs`. It fails if there are none.
@@ -52,9 +73,13 @@ pub(super) fn of(
     (folder, mark): (&Path, &Mark),
     inputs: &[InputFile],
     headroom: &Arc<Headroom>,
+    unlisted: &mut Unlisted,
 ) -> anyhow::Result<Vec<(Source, Entry)>> {
-    let (real, mut proofs) = (folder.canonicalize()?, list(folder, headroom)?);
-    proofs.extend(marked(mark, headroom).filter(|(_, entry)| entry.folder != real));
+    // Nothing that its mark names is looked at if it fails.
+    let mut proofs = list(folder, headroom, unlisted)
+        .inspect_err(|_| unlisted.extend(mark.folders().into_iter().map(Path::to_owned)))?;
+    let (real, others) = (real_path(folder)?, marked(mark, headroom, unlisted));
+    proofs.extend(others.into_iter().filter(|(_, entry)| entry.folder != real));
     ensure!(!proofs.is_empty(), "it holds no proofs");
     let names = HashSet::from_iter(inputs.iter().map(InputFile::stem));
     for (source, entry) in &mut proofs {
@@ -73,6 +98,7 @@ pub(crate) fn proofs_in_folder(
     folder: &Path,
     inputs: &[InputFile],
 ) -> anyhow::Result<Arc<[Source]>> {
-    let proofs = of((folder, &Mark::read(folder)), inputs, &Headroom::new(1))?;
+    let (mark, unlisted) = (Mark::read(folder), &mut Unlisted::new());
+    let proofs = of((folder, &mark), inputs, &Headroom::new(1), unlisted)?;
     Ok(proofs.into_iter().map(|it| it.0).collect())
 }

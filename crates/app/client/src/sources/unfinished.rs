@@ -23,6 +23,14 @@ use crate::uncarried::stem_of;
 
 const NAME: &str = ".regraft-uncarried";
 
+/// The real path of a `folder`, or its absolute one while the way to it is closed.
+pub(super) fn real_path(folder: &Path) -> std::io::Result<PathBuf> {
+    folder.canonicalize().or_else(|cause| match cause.kind() {
+        std::io::ErrorKind::NotFound => Err(cause),
+        _ => std::path::absolute(folder),
+    })
+}
+
 /// One thing that a mark names.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
@@ -51,7 +59,7 @@ impl Entry {
         let (folder, name) = match (bytes.strip_prefix(b"./"), dot) {
             (Some(name), _) => (marked, as_path(name)),
             (_, Some(dot)) => (as_path(&bytes[..dot]), as_path(&bytes[dot + 3..])),
-            _ if path.is_dir() => (path, Path::new("")),
+            _ if path.is_dir() || stem_of(path).is_none() => (path, Path::new("")),
             _ => (path.parent()?, Path::new(path.file_name()?)),
         };
         match name.as_os_str().is_empty() {
@@ -85,7 +93,21 @@ impl Entry {
 pub(crate) struct Mark(pub BTreeSet<Entry>);
 
 impl Mark {
+    /// That of `folder`, with those of the whole folders that it names. They may not have been readable at the time.
     pub fn read(folder: &Path) -> Self {
+        let own = folder.canonicalize().ok().map(Entry::whole);
+        let mut all = Self::read_alone(folder).0;
+        let mut due = Vec::from_iter(all.iter().cloned());
+        while let Some(entry) = due.pop() {
+            if entry.stem.is_none() {
+                let named = Self::read_alone(&entry.folder).0.into_iter();
+                due.extend(named.filter(|it| Some(it) != own.as_ref() && all.insert(it.clone())));
+            }
+        }
+        Self(all)
+    }
+
+    fn read_alone(folder: &Path) -> Self {
         let read = || {
             let folder = folder.canonicalize().ok()?;
             let bytes = fs::read(folder.join(NAME)).ok()?;
@@ -132,6 +154,8 @@ pub(crate) struct Marks {
     pub is_begun: bool,
     pub of_from: Mark,
     pub of_out: Mark,
+    /// What it has marked that with.
+    pub begun: Mark,
 }
 
 impl Marks {
@@ -142,16 +166,13 @@ impl Marks {
         };
         let (of_from, of_out) = (Mark::read(from), Mark::read(out));
         let earlier = of_from.0.union(&of_out.0).cloned();
-        Mark(
-            earlier
-                .chain(from.canonicalize().map(Entry::whole))
-                .collect(),
-        )
-        .write(out);
+        let begun = Mark(earlier.chain(real_path(from).map(Entry::whole)).collect());
+        begun.write(out);
         Self {
             is_begun: true,
             of_from,
             of_out,
+            begun,
         }
     }
 }

@@ -12,6 +12,8 @@ use regraft_store::{BlobId, GroupId};
 use super::{GROUPS_FOLDER, Log, OldFolder, is_opened, log_bytes, paths_in};
 
 pub(super) const FOLDER: &str = "deleted";
+/// Begins the extension of a folder that has made way for one with a longer log.
+const SHORTER: &str = "shorter";
 /// The IDs of groups, and the marks of deleted ones, follow it in the file `inputs`.
 const INPUTS_TITLE: &[u8] = b"regraft input 1\n";
 
@@ -42,18 +44,23 @@ impl OldFolder {
     }
 
     /// Moves all that is set aside back among the groups and libraries, since control now says what is hidden.
-    /// Of a group that is in both places, the longer log is used.
+    /// Of a group that is in both places, the longer log is used. The other need not be a part of it, so it stays aside.
     pub fn bring_back(&self) -> io::Result<()> {
         let aside = self.path.join(FOLDER);
         let [groups, libraries] = [GROUPS_FOLDER, "libraries"].map(|it| self.path.join(it));
-        let paths = paths_in(&aside)?;
+        let mut paths = paths_in(&aside)?;
+        paths.retain(|it| {
+            !(it.extension()).is_some_and(|it| it.to_string_lossy().starts_with(SHORTER))
+        });
         for path in &paths {
             let home = if path.is_dir() { &groups } else { &libraries };
             let target = home.join(path.file_name().expect("it is in a folder"));
             if path.is_file() || !target.exists() {
                 fs::rename(path, target)?;
             } else if !is_opened(&target) && log_bytes(path) > log_bytes(&target) {
-                fs::remove_dir_all(&target)?;
+                let mut names = (0..).map(|it| path.with_extension(format!("{SHORTER}-{it}")));
+                let free = names.find(|it| !it.exists());
+                fs::rename(&target, free.expect("there is no end to them"))?;
                 fs::rename(path, target)?;
             }
         }
@@ -104,5 +111,8 @@ mod tests {
         assert_eq!(found(), [(both, 2, Some(1))]);
         folder.bring_back().unwrap();
         assert_eq!(found(), [(both, 2, None)]);
+        folder.bring_back().unwrap();
+        let shorter = dir.path().join(format!("{FOLDER}/{both}.shorter-0/log"));
+        assert_eq!(fs::read(shorter).unwrap(), b"a");
     }
 }

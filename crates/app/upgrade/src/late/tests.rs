@@ -24,7 +24,7 @@ fn a_large_job_comes_in_parts_and_no_circuit_is_listed_before_its_groups() {
     let mut state = State::new(whole.settings(), ClusterEpoch(1));
     for part in parts {
         let (now_ms, commands) = (0, vec![part]);
-        let proposal = Proposal::V1 { now_ms, commands };
+        let proposal = Proposal::V2 { now_ms, commands };
         assert!(proposal.to_bytes().len() < 1 << 20);
         assert!(state.apply(proposal)[0].is_ok());
         let circuits = &state.jobs()[&job].circuits;
@@ -45,4 +45,29 @@ fn a_large_job_comes_in_parts_and_no_circuit_is_listed_before_its_groups() {
     let endings =
         |it: &State| Vec::from_iter(it.jobs()[&job].circuits.iter().map(|it| it.ending.clone()));
     assert_eq!(endings(&state), endings(&whole));
+}
+
+#[test]
+fn it_waits_for_nodes_of_the_catalogue_that_have_never_joined() {
+    let mut folder = Holdings::default();
+    folder.catalogue.notes = sample_notes();
+    let folders = Folders::from([("a", folder)]);
+    let jobs = state_of(Vec::new()).unwrap().job_register();
+    let absent = |name: &str| Profile {
+        name: name.into(),
+        address: String::new(),
+        machine: name.into(),
+        zone: None,
+        folder: regraft_control::FolderId::UNKNOWN,
+        memory_bytes: 0,
+        stores: true,
+        threads: 0,
+    };
+    let without = |removed: &[&str]| {
+        let removed = removed.iter().map(ToString::to_string).collect();
+        let (late, catalogue) = ([JOB.into()].into(), ["a", "b", "c", "d", "e"]);
+        adoptions((&late, &jobs), &catalogue, (&folders, &removed), absent)
+    };
+    assert!(without(&["b"]).unwrap_err().starts_with("only c, d, e "));
+    assert!(!without(&["b", "c"]).unwrap().is_empty());
 }

@@ -136,6 +136,7 @@ impl Node {
         let records = [Record::Vote(vote)].into_iter().chain(entries);
         self.storage
             .write(records.chain([Record::Condition(Condition::Whole)]))?;
+        self.state.lock().has_recovered = true;
         self.has_caller.notify_one();
         self.storage.sync().await?;
         Ok(voters)
@@ -143,9 +144,10 @@ impl Node {
 
     /// The nodes in reach that share the latest history, and those of them that are to vote.
     async fn find_survivors(&self, contacts: &mut Contacts) -> Result<(Survey, Members), Error> {
-        let survey = self.look(contacts).await?;
+        let (survey, awaited) = self.look_around(contacts).await?;
         let missing = match survey.sufficient_part() {
-            Ok(_) => return Err(Error::HasMajority),
+            Ok(_) if awaited.is_empty() => return Err(Error::HasMajority),
+            Ok(part) => part.lacking_voters(),
             Err(Obstacle::Missing(missing)) => missing,
             Err(_) => return Err(Error::NothingToRecover),
         };

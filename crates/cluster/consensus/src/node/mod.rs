@@ -2,6 +2,7 @@
 
 mod elections;
 mod founding;
+mod growth;
 mod running;
 mod serve;
 mod startup;
@@ -52,6 +53,8 @@ pub struct Node {
 struct State {
     running: Option<Arc<Running>>,
     has_caught_up: bool,
+    /// Whether an operator has had it go on without those that are silent.
+    has_recovered: bool,
     /// The nodes with logs that have called since the last survey. They may be all that this one knows.
     callers: BTreeMap<NodeId, Peer>,
     /// How many parts of the log it has fetched at the gate.
@@ -152,7 +155,7 @@ impl Node {
     /// on silence, and the callee limits its own work.
     async fn try_call(&self, to: &Peer, request: Request) -> io::Result<Reply> {
         let limit = match &request {
-            Request::Probe { start: None, .. } => Some(LOOK_TIMEOUT),
+            Request::Probe { start: None, .. } | Request::Candidates => Some(LOOK_TIMEOUT),
             Request::Probe { .. } | Request::Enlist(..) => Some(CALL_TIMEOUT),
             Request::Raft(request) => match &request.call {
                 Call::Append { entries, .. } if entries.is_empty() => Some(LOOK_TIMEOUT),

@@ -44,6 +44,7 @@ impl Node {
                 self.report(to, None).await.ok().map(Reply::Report)
             }
             Request::Enlist(..) => None,
+            Request::Candidates => Some(Reply::Candidates(self.transport.candidates())),
         }
     }
 

@@ -20,7 +20,8 @@ use crate::{Peer, Role};
 /// The wait between looks doubles from the first of these to the second.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 const MOST_PAUSE: Duration = Duration::from_secs(1);
-/// How long restored voters that could go on wait for [the rest](Survey::unheard_after_restore).
+/// How long restored voters that could go on wait for [the rest](Survey::unheard_after_restore), and any for
+/// [witnesses](Survey::unheard_witnesses).
 const RESTORE_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Whom to ask, and where.
@@ -32,7 +33,10 @@ impl Node {
         let (mut gate, mut contacts, mut pause) = (Gate::default(), Contacts::new(), LEAST_PAUSE);
         let mut held_since = None;
         let mut next_step = |gate: &mut Gate, survey: Survey| {
-            let (step, unheard) = (gate.step(&survey), survey.unheard_after_restore());
+            let (step, mut unheard) = (gate.step(&survey), survey.unheard_after_restore());
+            if unheard.is_empty() {
+                unheard = survey.unheard_witnesses();
+            }
             let is_held = !matches!(step, Step::Wait(_))
                 && !unheard.is_empty()
                 && held_since.get_or_insert_with(Instant::now).elapsed() < RESTORE_PATIENCE;
@@ -47,7 +51,12 @@ impl Node {
             if self.storage.read(|log| log.starts.of(self.id()).is_none()) {
                 gate = Gate::default();
             }
-            let mut step = next_step(&mut gate, self.look(&mut contacts).await?);
+            let (survey, awaited) = self.look_around(&mut contacts).await?;
+            let was_small = survey.may_be_outgrown();
+            let mut step = match awaited.is_empty() {
+                true => next_step(&mut gate, survey),
+                false => Step::Wait(Obstacle::Missing(awaited)),
+            };
             while let Step::Announce(start, processes) = step {
                 let peers = contacts
                     .values()
@@ -55,7 +64,11 @@ impl Node {
                     .cloned()
                     .collect();
                 let survey = self.survey(peers, Some((start, &processes))).await?;
-                step = next_step(&mut gate, survey);
+                step = match survey.may_be_outgrown() && !was_small {
+                    // Those who knew better have fallen silent.
+                    true => Step::Wait(Obstacle::Missing(survey.lacking_voters())),
+                    false => next_step(&mut gate, survey),
+                };
             }
             match &step {
                 Step::Pass(start, pass) if self.catch_up(pass, &contacts).await? => {

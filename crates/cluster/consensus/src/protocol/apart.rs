@@ -11,9 +11,25 @@
 //! refused once that story takes more than can have happened. It then counts as silent, so a mistake here
 //! costs time, and never a command.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{LogId, NodeId, Report, Standing, Survey, survey::LOST_DISKS};
+use super::{LogId, Membership, NodeId, Report, Standing, Survey, survey::LOST_DISKS};
+use crate::Peer;
+
+/// What the other disks say of one log.
+#[derive(Default)]
+struct Ballot {
+    /// How many voters it has.
+    voters: usize,
+    /// How many of them are strangers, and only behind.
+    strangers: usize,
+    /// The originals that know nothing of its last run.
+    against: usize,
+    /// Its other voters that may be originals.
+    in_favour: usize,
+    /// Those that would count against it, if they were heard and knew nothing either.
+    unheard: Vec<Peer>,
+}
 
 impl Report {
     /// Whether nothing says that the folder was restored or lost.
@@ -45,36 +61,69 @@ impl Survey {
                 || self.reports[&node].is_copy && self.originals_lack(entry))
     }
 
+    /// The silent voters whom a recovery in some log has given up, and who may yet show that it has run apart.
+    pub fn unheard_witnesses(&self) -> Vec<Peer> {
+        if (self.reports.values()).any(|it| it.standing == Standing::CaughtUp) {
+            return Vec::new();
+        }
+        let ballots = self.reports.keys().filter_map(|&node| {
+            let entry = self.reports[&node].history.committed()?;
+            self.ballot(node, entry)
+        });
+        let open = ballots.filter(|it| it.against + it.unheard.len() > it.in_favour);
+        open.flat_map(|it| it.unheard).collect()
+    }
+
+    fn is_among_strangers(&self, node: NodeId, entry: LogId) -> bool {
+        self.ballot(node, entry).is_some_and(|it| {
+            it.against > it.in_favour
+                || (it.strangers > LOST_DISKS && 2 * it.strangers >= it.voters)
+        })
+    }
+
     /// A *stranger* lacks `entry`, and knows neither of the last start of `node`, nor of its own start that
     /// `node` has seen. Backups that were made one at a time differ only in the second way.
-    fn is_among_strangers(&self, node: NodeId, entry: LogId) -> bool {
+    fn ballot(&self, node: NodeId, entry: LogId) -> Option<Ballot> {
         let own = &self.reports[&node];
         let has_announced = (own.starts.of(node)).is_some_and(|it| it.process == own.process);
-        let Some(membership) = own.membership.as_ref().filter(|_| !has_announced) else {
-            return false;
-        };
+        let membership = own.membership.as_ref().filter(|_| !has_announced)?;
         let voters = BTreeSet::from_iter(membership.members.voters.iter().flatten());
-        let (mut strangers, mut originals_against, mut originals_for) = (0, 0, 0);
+        let is_unaware = |it: &Report| {
+            !it.is_lost() && !it.history.contains(entry) && own.has_seen_more(it, node)
+        };
+        let mut ballot = Ballot {
+            voters: voters.len(),
+            ..Ballot::default()
+        };
+        let mut left_out = BTreeMap::new();
         for &&id in &voters {
             let report = self.reports.get(&id);
-            let may_be_original = usize::from(report.is_none_or(Report::is_original));
-            let is_stranger = |it: &Report| {
-                !it.is_lost()
-                    && !it.history.contains(entry)
-                    && own.has_seen_more(it, id)
-                    && own.has_seen_more(it, node)
+            let Some(stranger) = report.filter(|it| is_unaware(it) && own.has_seen_more(it, id))
+            else {
+                ballot.in_favour += usize::from(report.is_none_or(Report::is_original));
+                continue;
             };
-            if report.is_some_and(is_stranger) {
-                // The sides of a fork are strangers to each other, and their numbers decide nothing.
-                let is_behind = |it: &Report| !it.history.is_foreign_to(&own.history);
-                strangers += usize::from(report.is_some_and(is_behind));
-                originals_against += may_be_original;
-            } else {
-                originals_for += may_be_original;
+            // The sides of a fork are strangers to each other, and their numbers decide nothing.
+            let is_behind = !stranger.history.is_foreign_to(&own.history);
+            ballot.strangers += usize::from(is_behind);
+            ballot.against += usize::from(stranger.is_original());
+            // A voter that a recovery has given up is behind by rights. So it only speaks beside an original that
+            // has taken part in that recovery, and knows nothing of it.
+            let theirs = stranger.membership.as_ref();
+            if let Some(Membership { members, .. }) =
+                theirs.filter(|_| is_behind && stranger.is_original())
+            {
+                let is_left_out = |it: &Peer| members.is_voter(it.id) && !voters.contains(&it.id);
+                left_out.extend(members.peers().filter(is_left_out).map(|it| (it.id, it)));
             }
         }
-        originals_against > originals_for
-            || (strangers > LOST_DISKS && 2 * strangers >= voters.len())
+        for (id, peer) in left_out {
+            match self.reports.get(&id) {
+                Some(it) => ballot.against += usize::from(it.is_original() && is_unaware(it)),
+                None => ballot.unheard.push(peer),
+            }
+        }
+        Some(ballot)
     }
 
     /// Whether the originals are a majority of their own voters, and lack `entry`. No backup of this
@@ -150,6 +199,30 @@ mod tests {
             let part = survey(voters).sufficient_part().unwrap();
             assert_eq!(part.latest().1.history, history("aB"), "{voters}");
         }
+    }
+
+    /// The same, where Tuesday's logs have been recovered with only the first `kept` voters.
+    fn recovered(voters: &str, kept: usize) -> Survey {
+        let (mut all, few) = (survey(voters), survey(&"t".repeat(kept)));
+        let later = all.reports.values_mut();
+        for report in later.filter(|it| it.history == few.own().history) {
+            report.membership.clone_from(&few.own().membership);
+        }
+        all
+    }
+
+    #[test]
+    fn voters_that_a_recovery_has_left_out_speak_only_beside_a_stranger() {
+        for (voters, kept) in [("ttmmm", 4), ("ttmmm", 3), ("tttmmmm", 6)] {
+            assert!(recovered(voters, kept).has_run_apart(NodeId(0)), "{voters}");
+        }
+        for (voters, kept) in [("ttmmm", 2), ("tttmm", 4), ("ttMMm", 4), ("tttmmmm", 3)] {
+            let survey = recovered(voters, kept);
+            assert!(!survey.has_run_apart(NodeId(0)), "{voters}");
+            assert_eq!(survey.unheard_witnesses(), []);
+        }
+        assert_eq!(recovered("ttmm-", 4).unheard_witnesses()[0].id, NodeId(4));
+        assert_eq!(recovered("tttm-", 4).unheard_witnesses(), []);
     }
 
     #[test]

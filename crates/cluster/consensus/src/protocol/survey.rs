@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Epoch, History, Members, Membership, NodeId, Origin, Starts, Vote};
+use super::{Epoch, History, Membership, NodeId, Origin, Starts, Vote};
 use crate::Peer;
 use crate::planted::Bug;
 
@@ -223,6 +223,23 @@ impl Survey {
         }
     }
 
+    /// Whether nobody has gone on, and the latest log has so few voters that it can be [enough](Self::is_enough)
+    /// though every disk that shows it is old.
+    pub fn may_be_outgrown(&self) -> bool {
+        let are_few = |voters: &BTreeSet<NodeId>| voters.len() <= 2 * LOST_DISKS;
+        (self.reports.values()).all(|it| it.standing != Standing::CaughtUp)
+            && (self.membership()).is_some_and(|it| it.members.voters.iter().all(are_few))
+    }
+
+    /// The voters that are silent, or whose disks are known to be lost.
+    pub fn lacking_voters(&self) -> Vec<Peer> {
+        let lacking = |Membership { members, .. }: &Membership| {
+            let voters = members.peers().filter(|it| members.is_voter(it.id));
+            voters.filter(|it| !self.looks_whole(it.id)).collect()
+        };
+        self.membership().map(lacking).unwrap_or_default()
+    }
+
     /// Whether another founding has won over the surveyor's, or has taken most of its voters.
     fn is_stillborn(&self) -> bool {
         let kin = self.agreeing_with(self.me);
@@ -250,15 +267,11 @@ impl Survey {
             side.map(|it| 1 + usize::from(it.standing == Standing::CaughtUp))
                 .sum::<usize>()
         };
-        let missing = |members: &Members| {
-            let voters = members.peers().filter(|it| members.is_voter(it.id));
-            voters.filter(|it| !part.looks_whole(it.id)).collect()
-        };
         let is_tentative = self.own().is_tentative();
         match part.membership() {
             _ if is_tentative && self.is_stillborn() => Obstacle::Stillborn,
             _ if !is_tentative && weight(true) > weight(false) => Obstacle::Foreign,
-            Some(membership) => Obstacle::Missing(missing(&membership.members)),
+            Some(_) => Obstacle::Missing(part.lacking_voters()),
             None => Obstacle::NoCluster,
         }
     }

@@ -30,6 +30,7 @@ const FRAME_BYTES: usize = 8 * CHUNK_BYTES;
 /// The two files.
 pub struct Files {
     node: NodeId,
+    disk: Box<dyn Disk>,
     /// The current one first.
     files: [Box<dyn File>; 2],
     generation: u64,
@@ -63,7 +64,7 @@ pub struct Contents {
 
 impl Files {
     /// Reads what can be read, and writes nothing. The first write must be [`Files::rewrite`].
-    pub fn open(disk: &mut dyn Disk, node: NodeId, mark: Mark) -> io::Result<(Self, Log)> {
+    pub fn open(mut disk: Box<dyn Disk>, node: NodeId, mark: Mark) -> io::Result<(Self, Log)> {
         let mut files = [disk.open(NAMES[0])?, disk.open(NAMES[1])?];
         files.iter_mut().try_for_each(|file| file.reload())?;
         let mut found = [read(&*files[0], node)?, read(&*files[1], node)?];
@@ -85,6 +86,7 @@ impl Files {
         Ok((
             Self {
                 node,
+                disk,
                 files,
                 generation,
                 digest: current.digest,
@@ -137,11 +139,25 @@ impl Files {
         self.files[0].inspect()
     }
 
+    /// Whether the current file has changed behind its back, so that it must be [written anew](Files::rewrite).
+    /// One that has been replaced, cut or removed is opened again for that. It fails if the disk refuses, as when its
+    /// folder has been moved away. That may come back.
+    pub fn is_spoilt(&mut self) -> io::Result<bool> {
+        if let (Ok(is_overwritten), Ok(_)) = (self.is_overwritten(), self.files[1].inspect()) {
+            return Ok(is_overwritten);
+        }
+        let mut files = [self.disk.open(NAMES[0])?, self.disk.open(NAMES[1])?];
+        // The one that may still be a log is the last to go.
+        files.sort_by_key(|it| std::cmp::Reverse(it.size()));
+        self.files = files;
+        Ok(true)
+    }
+
     /// Checks about `bytes` more of the current file, and mends the device if that differs from the cache.
     pub fn scrub(&mut self, bytes: u64) -> io::Result<Finding> {
         let start = std::mem::take(&mut self.scrubbed);
-        // A file that has been moved away may come back, and is missed only by the next write.
-        match self.is_overwritten() {
+        // A folder that has been moved away is missed only by the next write.
+        match self.is_spoilt() {
             Ok(true) => return Ok(Finding::Spoilt),
             Ok(false) => {}
             Err(_) => return Ok(Finding::Sound),

@@ -50,9 +50,13 @@ struct State {
     /// Whether the next write is of the whole log. That of each start is, so nothing is ever appended to
     /// a torn or damaged file.
     must_rewrite: bool,
-    /// Whether the whole log must be written even with no new record: it has a new snapshot, or its file is spoilt.
+    /// Whether the whole log must be written even with no new record: it has a new snapshot,
     is_outdated: bool,
+    /// or its file no longer holds what was written.
+    is_spoilt: bool,
     waiters: Vec<Waiter>,
+    /// Those that wait for a look at the file.
+    doubters: Vec<oneshot::Sender<io::Result<()>>>,
     failure: Option<String>,
 }
 
@@ -63,7 +67,9 @@ impl Storage {
             unwritten: Vec::new(),
             must_rewrite: true,
             is_outdated: false,
+            is_spoilt: false,
             waiters: Vec::new(),
+            doubters: Vec::new(),
             failure: None,
         };
         Self {
@@ -141,6 +147,18 @@ impl Storage {
         outcome.await.map_err(io::Error::other)?
     }
 
+    /// Returns once the log's file has been seen to be as it was left, or else has been written anew.
+    pub async fn inspect(&self) -> io::Result<()> {
+        let (done, outcome) = oneshot::channel();
+        self.change(|state| {
+            state.doubters.retain(|it| !it.is_closed());
+            state.doubters.push(done);
+            Ok(())
+        })?;
+        self.has_waiter.notify_one();
+        outcome.await.map_err(io::Error::other)?
+    }
+
     /// Writes the changes to `files`, and scrubs those, until something fails.
     pub async fn keep_writing(&self, mut files: Files) -> io::Error {
         let mut scrub_at = Instant::now() + SCRUB_REST;
@@ -155,6 +173,10 @@ impl Storage {
             if !has_work {
                 continue;
             }
+            match self.answer_doubters(files).await {
+                Ok(returned) => files = returned,
+                Err(error) => break error,
+            }
             if self.state.lock().is_unhurried() {
                 _ = timeout(LINGER, self.has_waiter.notified()).await;
             }
@@ -164,6 +186,7 @@ impl Storage {
             }
         };
         let mut state = self.state.lock();
+        state.doubters.clear();
         state.failure = Some(error.to_string());
         for done in state.waiters.drain(..) {
             done(Err(io::Error::other(error.to_string())));
@@ -190,8 +213,33 @@ impl Storage {
     /// All of the log is in memory, so its file needs no peer to be made good.
     fn note_spoilt(&self) {
         tracing::warn!("control's log has been damaged or overwritten, and is written anew");
-        self.state.lock().is_outdated = true;
+        self.state.lock().is_spoilt = true;
         self.has_work.notify_one();
+    }
+
+    /// Answers the doubters if the file is as it was left. If it is spoilt, they wait for the look after the next write.
+    async fn answer_doubters(&self, mut files: Files) -> io::Result<Files> {
+        let (mut doubters, must_rewrite) = {
+            let mut state = self.state.lock();
+            (std::mem::take(&mut state.doubters), state.must_rewrite)
+        };
+        let mut finding = Ok(false);
+        if !doubters.is_empty() && !must_rewrite {
+            (finding, files) = spawn_blocking(move || (files.is_spoilt(), files)).await?;
+        }
+        if matches!(finding, Ok(true)) {
+            self.note_spoilt();
+        }
+        let mut state = self.state.lock();
+        if state.is_spoilt {
+            state.doubters.append(&mut doubters);
+            self.has_work.notify_one();
+        }
+        for done in doubters {
+            let outcome = finding.as_ref().map(drop);
+            _ = done.send(outcome.map_err(|it| io::Error::new(it.kind(), it.to_string())));
+        }
+        Ok(files)
     }
 
     async fn write_batch(&self, mut files: Files) -> io::Result<Files> {
@@ -209,6 +257,9 @@ impl Storage {
                 Files::append
             };
             let write = move || {
+                if files.is_spoilt()? && !is_all {
+                    return Ok((files, true));
+                }
                 write(&mut files, &records)?;
                 files.is_overwritten().map(|it| (files, it))
             };
@@ -228,13 +279,14 @@ impl Storage {
 
 impl State {
     fn is_unhurried(&self) -> bool {
-        self.waiters.is_empty() && self.failure.is_none()
+        self.waiters.is_empty() && self.doubters.is_empty() && self.failure.is_none()
     }
 
     /// The records to write, if any, and whether they are the whole log.
     fn take_batch(&mut self) -> Option<(Vec<Record>, bool)> {
         let records = std::mem::take(&mut self.unwritten);
-        let is_outdated = std::mem::take(&mut self.is_outdated);
+        let is_outdated =
+            std::mem::take(&mut self.is_outdated) | std::mem::take(&mut self.is_spoilt);
         if records.is_empty() && !is_outdated {
             return None;
         }

@@ -111,8 +111,9 @@ impl File for Recorder {
 }
 
 fn open(image: &Image, node: u64) -> io::Result<Log> {
-    let mut disk = Recorder::holding(image);
-    let log = Files::open(&mut disk, NodeId(node), Mark::default()).map(|(_, log)| log);
+    let disk = Recorder::holding(image);
+    let log =
+        Files::open(Box::new(disk.clone()), NodeId(node), Mark::default()).map(|(_, log)| log);
     let written = &disk.state.lock().written;
     assert!(image.iter().all(|(name, bytes)| written[name] == *bytes));
     log
@@ -123,8 +124,9 @@ fn write_samples(
     rewrites: &[usize],
     mut check: impl FnMut(Image, [&[Record]; 2]),
 ) -> (Image, Vec<Record>) {
-    let (mut disk, mut before) = (Recorder::default(), Vec::new());
-    let (mut files, mut log) = Files::open(&mut disk, NodeId(1), Mark::default()).unwrap();
+    let (disk, mut before) = (Recorder::default(), Vec::new());
+    let (mut files, mut log) =
+        Files::open(Box::new(disk.clone()), NodeId(1), Mark::default()).unwrap();
     for (place, record) in sample_records().into_iter().enumerate() {
         before = log.records();
         log.apply(record.clone()).unwrap();
@@ -170,8 +172,9 @@ fn any_flipped_bit_is_noticed_or_only_undoes_the_last_write() {
 fn only_the_log_that_was_last_synced_matches_the_mark() {
     let memory = tempfile::tempdir().unwrap();
     let path = memory.path().join("mark");
-    let open =
-        |disk: &mut Recorder| Files::open(disk, NodeId(1), Mark(Some(path.clone()))).unwrap();
+    let open = |disk: &mut Recorder| {
+        Files::open(Box::new(disk.clone()), NodeId(1), Mark(Some(path.clone()))).unwrap()
+    };
     let is_intact = |image: &Image| open(&mut Recorder::holding(image)).1.intact_since.is_some();
     let image = |disk: &Recorder| disk.state.lock().synced.clone();
     let vote = |number| {

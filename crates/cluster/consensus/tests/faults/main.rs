@@ -7,6 +7,7 @@
 
 mod ambush;
 mod cluster;
+mod growth;
 mod program;
 mod scenarios;
 mod slowness;

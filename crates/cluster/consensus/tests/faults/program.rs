@@ -1,7 +1,7 @@
 //! What runs on each simulated machine: a node, and a client that checks all that it sees.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -55,6 +55,8 @@ pub struct Board {
     pub foreign: BTreeSet<usize>,
     /// The machines that know their folders to be copies.
     pub copies: BTreeSet<usize>,
+    /// Whom each machine knows of at its next start, besides the members of its log.
+    pub candidates: BTreeMap<usize, Vec<Peer>>,
     pub record: Record,
 }
 
@@ -91,6 +93,7 @@ struct Calls {
     me: usize,
     deaf: Arc<OnceLock<usize>>,
     byte_micros: Arc<AtomicU64>,
+    candidates: Vec<Peer>,
     tcp: Tcp,
 }
 
@@ -113,6 +116,10 @@ impl Transport for Calls {
                 false => reply,
             }
         })
+    }
+
+    fn candidates(&self) -> Vec<Peer> {
+        self.candidates.clone()
     }
 }
 
@@ -143,6 +150,7 @@ pub async fn run(me: usize, folder: PathBuf, board: Rc<RefCell<Board>>) -> Resul
         me,
         deaf: board.borrow().deaf.clone(),
         byte_micros: board.borrow().byte_micros.clone(),
+        candidates: (board.borrow().candidates.get(&me).cloned()).unwrap_or_default(),
         tcp: Tcp::default(),
     };
     // A disk that fails already ends the process.

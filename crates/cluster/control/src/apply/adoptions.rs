@@ -113,7 +113,7 @@ impl State {
         found: impl Iterator<Item = (usize, Circuit)>,
         count: usize,
     ) {
-        let changed = self.version().proposals;
+        let (changed, is_v1) = (self.version().proposals, self.follows_first_rules());
         let job = self.record_of(key).expect("it was added");
         let unknown = Circuit {
             ending: Some(Ending::Forgotten),
@@ -127,8 +127,14 @@ impl State {
             Some(Ending::Forgotten) => usize::from(!it.name.is_empty()),
             _ => 2,
         };
+        // A control that had lost a circuit's upload has failed it unseen.
+        let is_refuted = |old: &Circuit, new: &Circuit| {
+            let is_unsent = old.input.is_none() && matches!(old.ending, Some(Ending::Failed(_)));
+            !is_v1 && is_unsent && matches!(new.ending, Some(Ending::Final(..) | Ending::Stale(..)))
+        };
         for (place, new) in found {
-            if let Some(old) = (job.circuits.get_mut(place)).filter(|it| worth(it) < worth(&new)) {
+            let gives_way = |old: &&mut Circuit| worth(old) < worth(&new) || is_refuted(old, &new);
+            if let Some(old) = job.circuits.get_mut(place).filter(gives_way) {
                 *old = Circuit {
                     split: None,
                     changed,

@@ -15,13 +15,14 @@ const MAX_FOUND: usize = 10_000;
 /// No command is so late that so many jobs are purged meanwhile.
 const MAX_PURGED_IDS: usize = 20_000;
 const MAX_EARLY_PURGES: usize = 100;
+const MAX_NAMED_NODES: usize = 5;
 
 fn keep_latest<T>(items: &mut Vec<T>, count: usize) {
     items.drain(..items.len().saturating_sub(count));
 }
 
 impl State {
-    fn require_current(&self, fence: JobFence) -> Checked {
+    pub(super) fn require_current(&self, fence: JobFence) -> Checked {
         require(self.job_fence(fence.job) == fence, Refusal::Superseded)
     }
 
@@ -57,8 +58,13 @@ impl State {
             return Ok(());
         }
         self.require_current(fence)?;
+        let is_first_rule = self.follows_first_rules();
+        let purge_ms = self.now_ms().saturating_add(RETENTION_MS);
         if let Some(hidden) = self.tables.deleted.get_mut(&key).filter(|it| it.is_hidden) {
             if !std::mem::replace(&mut hidden.deletion.is_requested, true) {
+                if !is_first_rule {
+                    hidden.deletion.purge_ms = purge_ms;
+                }
                 self.tables.jobs_changed = self.version().proposals;
             }
             return Ok(());
@@ -119,11 +125,15 @@ impl State {
     pub(super) fn retain(&mut self, fence: JobFence, id: String) -> Checked {
         require(self.is_purged(fence.job), Refusal::Superseded)?;
         self.set_aside(fence, id)?;
-        self.delete(self.job_fence(fence.job))
+        match self.follows_first_rules() {
+            true => self.delete(self.job_fence(fence.job)),
+            false => Ok(()),
+        }
     }
 
-    /// Begins the week of a job that no user is known to have deleted. Only a newer command can say that one has.
+    /// Hides a job that no user is known to have deleted. Only a newer command can say that one has.
     fn note_doubt(&mut self, job: JobKey, id: String) {
+        self.end_shortages(job);
         self.note_deletion(job, id, false);
         let entry = self.tables.deleted.entry(job);
         entry.and_modify(|it| it.deletion.undeletions = it.deletion.undeletions.saturating_add(1));
@@ -148,6 +158,7 @@ impl State {
         require(count == fence.undeletions, Refusal::Superseded)?;
         (deleted.is_hidden, deleted.deletion.undeletions) = (false, count.saturating_add(1));
         self.tables.jobs_changed = self.version().proposals;
+        self.end_shortages(key);
         if let Some(job) = self.tables.hidden_jobs.remove(&key) {
             self.count_job(Change::Add, key, &job.circuits);
             self.tables.jobs.insert(key, job);
@@ -163,19 +174,50 @@ impl State {
         }
         self.require_current(fence)?;
         require(self.is_hidden(key), Refusal::Superseded)?;
-        let Deleted { id, deletion, .. } = self.tables.deleted[&key].clone();
-        if self.now_ms() < deletion.purge_ms {
-            require_valid(deletion.is_requested, "no user has deleted the job")?;
-            let full = full.ok_or(Refusal::Superseded)?;
-            let early = EarlyPurge {
-                id: id.clone(),
-                node: self.node(full)?.profile.name.clone(),
-                due_ms: deletion.purge_ms,
-            };
-            self.tables.early_purges.retain(|it| it.id != id);
-            self.tables.early_purges.push(early);
-            keep_latest(&mut self.tables.early_purges, MAX_EARLY_PURGES);
+        let (deletion, is_first_rule) = (
+            self.tables.deleted[&key].deletion,
+            self.follows_first_rules(),
+        );
+        let is_due = self.now_ms() >= deletion.purge_ms;
+        let may_go = deletion.is_requested || is_due && is_first_rule;
+        require_valid(may_go, "no user has deleted the job")?;
+        match full.filter(|_| is_first_rule) {
+            _ if is_due => self.destroy(key),
+            Some(full) => {
+                self.node(full)?;
+                self.purge_early(key, &[full]);
+            }
+            None => return Err(Refusal::Superseded),
         }
+        Ok(())
+    }
+
+    /// Purges a hidden `job`, and notes the `short` holders as the cause.
+    pub(super) fn purge_early(&mut self, job: JobKey, short: &[NodeId]) {
+        let Deleted { id, deletion, .. } = self.tables.deleted[&job].clone();
+        let names = short
+            .iter()
+            .map(|it| self.nodes()[it].profile.name.as_str());
+        let mut names = Vec::from_iter(names);
+        let more = format!("{} more", names.len().saturating_sub(MAX_NAMED_NODES));
+        if names.len() > MAX_NAMED_NODES {
+            names.splice(MAX_NAMED_NODES.., [more.as_str()]);
+        }
+        let early = EarlyPurge {
+            id,
+            node: names.join(", "),
+            due_ms: deletion.purge_ms,
+        };
+        self.tables.early_purges.retain(|it| it.id != early.id);
+        self.tables.early_purges.push(early);
+        keep_latest(&mut self.tables.early_purges, MAX_EARLY_PURGES);
+        self.destroy(job);
+    }
+
+    /// Forgets the hidden job `key`, which has every node remove its logs.
+    fn destroy(&mut self, key: JobKey) {
+        let Deleted { id, deletion, .. } = self.tables.deleted[&key].clone();
+        self.end_shortages(key);
         for group in self.index.groups_of_job(key) {
             self.remove_group(group);
         }
@@ -188,7 +230,6 @@ impl State {
         self.tables.deleted.remove(&key);
         self.tables.hidden_jobs.remove(&key);
         self.note_purge(&id);
-        Ok(())
     }
 
     pub(crate) fn note_purge(&mut self, id: &str) {
@@ -197,7 +238,7 @@ impl State {
         self.tables.jobs_changed = self.version().proposals;
     }
 
-    /// Gives every hidden job a whole week, since a decision that is lost may have undeleted it.
+    /// Keeps every hidden job until a user deletes it again, since a decision that is lost may have undeleted it.
     pub(super) fn doubt_deletions(&mut self) {
         let hidden = Vec::from_iter(self.hidden().map(|(job, it)| (job, it.id.clone())));
         for (job, id) in hidden {

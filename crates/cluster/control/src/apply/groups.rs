@@ -151,11 +151,15 @@ impl State {
             new.behind_since_ms = old.behind_since_ms;
         }
         let proposals = self.version().proposals;
+        let is_awaited = !self.follows_first_rules()
+            && self.may_alone_have_saved(group, &old)
+            && !group.unheard.contains(&old.node);
         self.edit_group(id, |group| {
             group.seats[seat.index()] = new;
             group.former.insert(old.node, proposals);
+            group.unheard.extend(is_awaited.then_some(old.node));
         });
-        Ok(())
+        self.write_off(id)
     }
 
     pub(super) fn widen(&mut self, id: GroupId, node: NodeId) -> Checked {

@@ -19,9 +19,13 @@ impl State {
         let node = self.tables.nodes.get_mut(&id).expect("it was looked up");
         let before = node.clone();
         work(node);
+        let has_gone = before.is_up() && !node.is_up();
         if *node != before {
             self.touch(id);
             self.touch_search();
+        }
+        if has_gone && !self.follows_first_rules() {
+            self.note_interruptions(id);
         }
         Ok(())
     }
@@ -126,7 +130,7 @@ impl State {
             address: seat.address.clone(),
             machine: seat.machine.clone(),
             zone: None,
-            folder: FolderId(0),
+            folder: FolderId::UNKNOWN,
             memory_bytes: 0,
             stores: true,
             threads: 0,
@@ -146,9 +150,11 @@ impl State {
         let is_second = node.is_up() && node.profile.address != profile.address;
         require(!is_second, Refusal::NameInUse(node.profile.address.clone()))?;
         require(node.starts == starts, Refusal::Restarted(node.starts))?;
+        let is_first_rule = self.follows_first_rules();
+        let is_late = node.profile.folder == FolderId::UNKNOWN && !is_first_rule;
         let (is_same, is_replaced) = (
             node.profile == profile,
-            node.profile.folder != profile.folder,
+            node.profile.folder != profile.folder && !is_late,
         );
         if node.is_removed {
             self.tables.departed.retain(|it| it.0 != profile.name);
@@ -165,6 +171,9 @@ impl State {
         })?;
         // So one epoch of a circuit is one process.
         self.depose(id);
+        if !self.follows_first_rules() {
+            self.note_restart(id);
+        }
         if is_same {
             return Ok(());
         }
@@ -179,7 +188,8 @@ impl State {
                     seat.generation = seat.generation.saturating_add(1);
                     (seat.behind_since_ms, seat.succeeds) = (Some(now_ms), false);
                 }
-                if is_replaced {
+                // A folder that has only lost its name still has its logs. It says so once they are merged, or gone.
+                if is_replaced && is_first_rule {
                     group.account_for(id);
                 }
             });
@@ -189,7 +199,15 @@ impl State {
 
     pub(super) fn drain(&mut self, id: NodeId, starts: u64) -> Checked {
         require(self.node(id)?.starts == starts, Refusal::Superseded)?;
+        if !self.follows_first_rules() {
+            self.check_floor(id)?;
+        }
         self.edit_node(id, |it| it.is_draining = true)
+    }
+
+    pub(super) fn stay(&mut self, id: NodeId, starts: u64) -> Checked {
+        require(self.node(id)?.starts == starts, Refusal::Superseded)?;
+        self.edit_node(id, |it| it.is_draining = false)
     }
 
     fn depose(&mut self, node: NodeId) {

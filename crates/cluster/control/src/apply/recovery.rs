@@ -1,6 +1,7 @@
 //! Going on after decisions were lost.
 
 use super::{Checked, require_at_most};
+use crate::group::Stage;
 use crate::state::State;
 
 /// Between two recoveries, no seat's generation and no circuit's epoch rises by so much.
@@ -25,6 +26,9 @@ impl State {
         }
         for id in self.index.running.clone() {
             if self.circuit(id)?.input.is_some() {
+                if !self.follows_first_rules() {
+                    self.advance_groups(id, Stage::Placed, Stage::Unlisted);
+                }
                 self.set_owner(id, None);
                 self.edit_circuit(id, |circuit| raise(&mut circuit.epoch));
             }

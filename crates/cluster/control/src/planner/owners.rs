@@ -4,17 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::Planner;
-use super::progress::lack_of_replicas;
+use super::progress::{absence, lack_of_replicas};
 use crate::command::{Command, Fence};
-use crate::deletion::RETENTION_MS;
 use crate::ids::{CircuitId, NodeId};
-use crate::job::Ending;
+use crate::job::{Ending, Job};
+use crate::legacy::Trouble;
 use crate::progress::Holdup;
 use crate::state::State;
 
 const ALTERNATES: usize = 8;
-/// That of a circuit which has never had an owner. Any other has fitted a node, and another such may come.
-const UPLOADED_EPOCH: u32 = 1;
 /// About what a gate takes in its owner, and how many times that in five replicas with room for their rounds.
 const OWNER_BYTES_PER_GATE: u64 = 250;
 const GROUPS_PER_OWNER: f64 = 6.0;
@@ -76,10 +74,11 @@ struct SteadyRoom {
 
 impl SteadyRoom {
     fn of(state: &State, nodes: &[Candidate]) -> Self {
-        let jobs = state.jobs().values().filter(|it| it.finished_ms.is_none());
+        let is_running = |it: &&Job| it.finished_ms.is_none() && state.now_ms() < it.deadline_ms();
+        let jobs = state.jobs().values().filter(is_running);
         // Most circuits may have yet to be uploaded.
         let gates = jobs.fold(0, |sum, it| it.submission.gates.saturating_add(sum));
-        let inputs = state.index.running.iter();
+        let inputs = (state.index.running.iter()).filter(|&&it| state.postponed_for(it).is_empty());
         let inputs = inputs.filter_map(|&it| state.circuit(it).ok()?.input);
         let all_bytes = (inputs.map(|it| it.owner_bytes).sum::<u64>())
             .max(gates.saturating_mul(OWNER_BYTES_PER_GATE));
@@ -146,7 +145,8 @@ pub(super) fn plan(
         };
         let Some(bytes) = circuit.input.map(|it| it.owner_bytes) else {
             if now_ms >= job.deadline_ms() {
-                decisions.fail(fence, "it was not uploaded in time".into());
+                let failure = Ending::Failed("it was not uploaded in time".into());
+                decisions.commands.push(Command::Finish(fence, failure));
             }
             continue;
         };
@@ -155,17 +155,23 @@ pub(super) fn plan(
             bytes,
             hindrance,
         };
-        if let Some(owner) = circuit.owner.filter(is_at_work) {
+        if let Some(holdup) = absence(state, id, now_ms) {
+            (decisions.commands).extend(circuit.owner.map(|_| Command::Resign(fence)));
+            decisions.holdups.push((id, holdup));
+        } else if let Some(owner) = circuit.owner.filter(is_at_work) {
             match planner.progress.hindrance(state, (owner, id), now_ms) {
                 Some(it) if planner.progress.may_move(id, now_ms) => {
                     vacancies.push(vacancy(Some(it)))
                 }
-                hindrance => decisions.hold(state, id, hindrance),
+                hindrance => {
+                    let due_ms = job.deadline_of(circuit);
+                    let trouble =
+                        (state.trouble(id)).filter(|it| it.outlasts(owner, due_ms, now_ms));
+                    decisions.hold(state, id, hindrance.or(trouble.map(Trouble::holdup)));
+                }
             }
-        } else if most_bytes.is_some_and(|most| most < bytes) && circuit.epoch <= UPLOADED_EPOCH {
-            let mebibytes = bytes.div_ceil(1 << 20);
-            let need = format!("it needs a node with {mebibytes} MiB to spare");
-            decisions.fail(fence, format!("it would not fit in memory: {need}"));
+        } else if most_bytes.is_some_and(|most| most < bytes) {
+            decisions.holdups.push((id, Holdup::TooLarge(bytes)));
         } else {
             vacancies.push(vacancy(None));
         }
@@ -177,10 +183,6 @@ pub(super) fn plan(
 }
 
 impl Decisions {
-    fn fail(&mut self, fence: Fence, reason: String) {
-        (self.commands).push(Command::Finish(fence, Ending::Failed(reason)));
-    }
-
     /// Notes what holds up a circuit that keeps its owner, which may have a `hindrance`.
     fn hold(&mut self, state: &State, id: CircuitId, hindrance: Option<Holdup>) {
         let holdup = lack_of_replicas(state, id).or(hindrance);
@@ -203,18 +205,18 @@ impl Decisions {
                 node.owner_bytes += bytes;
                 self.commands.push(Command::Assign(fence, node.id));
                 self.moved.extend(vacancy.hindrance.map(|_| id));
+                let trouble = state.trouble(id).filter(|it| it.nodes.contains(&node.id));
+                self.holdups.extend(trouble.map(|it| (id, it.holdup())));
             } else if vacancy.hindrance.is_some() {
                 self.hold(state, id, vacancy.hindrance);
             } else {
-                let holdup = match has_nodes {
-                    true => Holdup::NoRoom(bytes),
-                    false => Holdup::NoNode,
+                let has_room = |_: &&Trouble| nodes.iter().any(|it| it.has_room(bytes));
+                let holdup = match state.trouble(id).filter(has_room) {
+                    Some(trouble) => trouble.holdup(),
+                    None if has_nodes => Holdup::NoRoom(bytes),
+                    None => Holdup::NoNode,
                 };
-                // Until then it is finished as soon as a node can take it.
-                match now_ms.saturating_sub(state.jobs()[&id.job].deadline_ms()) {
-                    ..RETENTION_MS => self.holdups.push((id, holdup)),
-                    _ => self.fail(fence, format!("a week after its deadline, {holdup}")),
-                }
+                self.holdups.push((id, holdup));
             }
         }
     }
@@ -234,6 +236,16 @@ fn choose<'a>(
     prefer(&mut roomy, least, |it| {
         (planner.progress.hindrance(state, (it.id, id), now_ms)).is_none()
     });
+    if let Some(trouble) = state.trouble(id) {
+        let due_ms = state.jobs()[&id.job].deadline_of(state.circuit(id).ok()?);
+        let admits = trouble.admission(state, due_ms, now_ms);
+        roomy.retain(|it| admits(it.id, it.memory_bytes));
+        prefer(&mut roomy, 1, |it| !trouble.nodes.contains(&it.id));
+        // It may need more than was thought.
+        let most_bytes = roomy.iter().map(|it| it.memory_bytes).max()?;
+        let is_repeated = trouble.first_ms < trouble.last_ms;
+        roomy.retain(|it| !is_repeated || it.memory_bytes >= most_bytes / 2);
+    }
     prefer(&mut roomy, 1, |it| !planner.slow.contains(&it.id));
     // Two, since one alone may be the one that has just resigned.
     prefer(&mut roomy, 2, |it| steady.admits(it, vacancy.bytes));

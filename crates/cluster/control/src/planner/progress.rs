@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_store::quorum;
 
-use crate::group::{Group, Holder, Kind};
+use crate::group::{Holder, Kind};
 use crate::ids::{CircuitId, JobKey, NodeId};
-use crate::job::Circuit;
+use crate::job::{Circuit, Job};
 use crate::progress::{Hindrances, Holdup};
 use crate::state::State;
 use crate::views::JobSummary;
@@ -32,33 +32,39 @@ pub struct Progress {
     holdups: BTreeMap<CircuitId, (u64, Holdup)>,
     /// How often in a row each circuit has been taken from a hindered owner, and when last.
     moves: BTreeMap<CircuitId, (u32, u64)>,
-    postponed: BTreeSet<JobKey>,
+    /// The jobs that are at an end for now, each with the time since which this leader has seen that.
+    postponed: BTreeMap<JobKey, u64>,
 }
 
-/// Those of its input and of its pieces' inputs, and its regions.
-fn groups_of(state: &State, id: CircuitId) -> impl Iterator<Item = &Group> {
-    let circuits = &state.jobs()[&id.job].circuits;
-    let own = &circuits[id.place as usize];
-    let pieces = own.pieces().iter().map(|&it| &circuits[it as usize]);
-    let files = pieces.chain([own]).filter_map(|it| it.input);
-    (files.map(|it| it.files.group))
-        .chain(state.index.groups_of_circuit(id))
-        .filter_map(|it| state.groups().get(&it))
-        .filter(|it| it.is_kept_whole())
-}
-
-fn name_of(state: &State, node: NodeId) -> &String {
-    &state.nodes()[&node].profile.name
+/// The holdup of a circuit that waits for absent holders with no owner: it is postponed for them, or it is due and
+/// one of its pieces is.
+pub(super) fn absence(state: &State, id: CircuitId, now_ms: u64) -> Option<Holdup> {
+    let job = &state.jobs()[&id.job];
+    let circuit = &job.circuits[id.place as usize];
+    let pieces = (circuit.pieces().iter()).filter(|_| now_ms >= job.deadline_of(circuit));
+    let all = pieces.map(|&place| CircuitId { place, ..id }).chain([id]);
+    let unowned = all.filter(|it| state.index.unowned.contains(it));
+    let awaited = BTreeSet::from_iter(unowned.flat_map(|it| state.postponed_for(it)));
+    let (back, away): (Vec<_>, Vec<_>) = awaited.iter().partition(|it| state.nodes()[it].is_up());
+    let names = |nodes: Vec<NodeId>| nodes.iter().map(|&it| state.name_of(it).clone()).collect();
+    match (back.is_empty(), away.is_empty()) {
+        (true, true) => None,
+        (_, false) => Some(Holdup::Absent(names(away))),
+        (_, true) => Some(Holdup::NoReplicas(names(back))),
+    }
 }
 
 /// The holdup of a circuit whose files cannot save, or that has a region which no replica serves.
 pub(super) fn lack_of_replicas(state: &State, id: CircuitId) -> Option<Holdup> {
-    let group = groups_of(state, id).find(|it| match it.kind {
-        Kind::Files => !state.has_majority(it),
-        _ => state.serving(it) == 0,
-    })?;
+    let group = state
+        .groups_of(id)
+        .map(|it| it.1)
+        .find(|it| match it.kind {
+            Kind::Files => !state.has_majority(it),
+            _ => state.serving(it) == 0,
+        })?;
     let away = group.seats.iter().filter(|it| !state.is_serving(it));
-    let names = away.map(|it| name_of(state, it.node).clone());
+    let names = away.map(|it| state.name_of(it.node).clone());
     Some(Holdup::NoReplicas(names.collect()))
 }
 
@@ -85,7 +91,7 @@ impl Progress {
         now_ms: u64,
     ) -> Option<Holdup> {
         let (Hindrances { stall, unreached }, name) =
-            (&self.reports.get(&node)?.1, name_of(state, node));
+            (&self.reports.get(&node)?.1, state.name_of(node));
         if stall.is_some() || unreached.is_empty() {
             return stall.map(|it| Holdup::Stalled(name.clone(), it));
         }
@@ -94,10 +100,10 @@ impl Progress {
             let heard = self.reports.get(&it.node);
             state.is_serving(it) && heard.is_some_and(|it| now_ms < it.0 + LATELY_MS)
         };
-        groups_of(state, id).find_map(|group| {
+        state.groups_of(id).find_map(|(_, group)| {
             let there = group.seats.iter().filter(is_there);
             let (missed, reached): (Vec<_>, Vec<_>) = there
-                .map(|it| name_of(state, it.node))
+                .map(|it| state.name_of(it.node))
                 .partition(|&it| unreached.contains(it));
             let needed = quorum(group.seats.len());
             (reached.len() < needed && reached.len() + missed.len() >= needed)
@@ -127,11 +133,23 @@ impl Progress {
             let count = self.moves.get(&id).map_or(0, |it| it.0);
             self.moves.insert(id, (count + 1, now_ms));
         }
-        let dated = |(id, holdup)| (id, (now_ms - self.held_ms(id, now_ms), holdup));
+        let dated = |(id, holdup): (CircuitId, Holdup)| {
+            // Holders that are back get their time to merge their logs.
+            let is_absent = |it: &Holdup| matches!(it, Holdup::Absent(_));
+            let was_absent = self.holdups.get(&id).is_some_and(|it| is_absent(&it.1));
+            let held_ms = self.held_ms(id, now_ms) * u64::from(!was_absent || is_absent(&holdup));
+            (id, (now_ms - held_ms, holdup))
+        };
         self.holdups = holdups.into_iter().map(dated).collect();
         let mut jobs = BTreeSet::from_iter(self.holdups.keys().map(|it| it.job));
         jobs.retain(|&it| self.is_at_an_end(state, it, now_ms));
-        self.postponed = jobs;
+        let since = |job| (job, self.postponed.get(&job).copied().unwrap_or(now_ms));
+        self.postponed = jobs.into_iter().map(since).collect();
+    }
+
+    /// When a `job` has finished, or else was postponed, which counts as that for as long as it lasts.
+    pub(super) fn finished_ms(&self, key: JobKey, job: &Job) -> Option<u64> {
+        job.finished_ms.or(self.postponed.get(&key).copied())
     }
 
     /// Whether a job's time is over, and none of its circuits can finish as things are. A hindered owner still may.
@@ -140,10 +158,14 @@ impl Progress {
         let is_running = |&place: &u32| job.circuits[place as usize].ending.is_none();
         let cannot_finish = |(place, circuit): (u32, &Circuit)| {
             let since_ms = match self.holdups.get(&CircuitId { job: key, place }) {
-                Some((since_ms, Holdup::NoRoom(_) | Holdup::NoNode)) => *since_ms,
-                // Its owner may have all that it needs.
-                Some((since_ms, Holdup::NoReplicas(_))) => job.deadline_ms().max(*since_ms),
-                _ => return !is_running(&place) || circuit.pieces().iter().any(is_running),
+                None | Some((_, Holdup::Stalled(..) | Holdup::CutOff(..))) => {
+                    return !is_running(&place) || circuit.pieces().iter().any(is_running);
+                }
+                // Its owner may have all that it needs, or may cope this time.
+                Some((since_ms, Holdup::NoReplicas(_) | Holdup::Declined(..))) => {
+                    job.deadline_ms().max(*since_ms)
+                }
+                Some((since_ms, _)) => *since_ms,
             };
             now_ms >= since_ms.saturating_add(PATIENCE_MS)
         };
@@ -157,12 +179,14 @@ impl Progress {
         for (&id, (_, holdup)) in (self.holdups.range(places)).take_while(|it| it.0.job == job) {
             if let Ok(circuit) = state.circuit(id)
                 && circuit.ending.is_none()
-                && self.held_ms(id, now_ms) >= NOTICE_MS
+                && (self.held_ms(id, now_ms) >= NOTICE_MS || matches!(holdup, Holdup::TooLarge(_)))
             {
                 let place = circuit.parent.unwrap_or(id.place);
-                summary.holdups.entry(place).or_insert(holdup.clone());
+                // Its owner may have postponed it since the last plan.
+                let holdup = absence(state, id, now_ms).unwrap_or_else(|| holdup.clone());
+                summary.holdups.entry(place).or_insert(holdup);
             }
         }
-        summary.is_postponed = self.postponed.contains(&job) && !summary.holdups.is_empty();
+        summary.is_postponed = self.postponed.contains_key(&job) && !summary.holdups.is_empty();
     }
 }

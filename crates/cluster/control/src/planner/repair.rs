@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use regraft_store::{GroupId, SAVED_COPIES, Seat, quorum};
 
 use crate::command::Command;
-use crate::group::{Group, Holder, Kind};
+use crate::group::{Group, Holder, Kind, Stage};
 use crate::ids::NodeId;
+use crate::job::{Circuit, Ending};
 use crate::node::Condition;
 use crate::placement::{Crowding, Need, Placer};
 use crate::state::State;
@@ -22,7 +23,7 @@ const BYTES_A_COPY: u64 = 2 << 20;
 /// successor that is overdue begins anew.
 const BYTES_A_PRESSING_COPY: u64 = MOST_INCOMING_BYTES.div_ceil(7);
 /// A node that answers, and has not caught up with a majority in this time, gives its seat up too. One
-/// whose disk is full or fails gets no longer than a dead one.
+/// whose disk is full or fails gets no longer than a dead one, and one that is leaving no time at all.
 const STUCK_AFTER_MS: u64 = 15 * 60_000;
 /// A searched region gets a successor once it has lacked a majority for this long. Workers find nothing
 /// that lasts meanwhile, so it does not wait for repair. Nor do the files of a running job, whose results go there.
@@ -112,19 +113,19 @@ pub(super) fn plan(
     let repair_after_ms = state.settings().repair_after_ms;
     let is_stuck = |holder: &Holder| {
         holder.behind_since_ms.is_some_and(|since_ms| {
-            let is_full = state.nodes()[&holder.node].condition == Condition::Full;
-            now_ms.saturating_sub(since_ms)
-                >= if is_full {
-                    repair_after_ms
-                } else {
-                    STUCK_AFTER_MS
-                }
+            let patience_ms = match &state.nodes()[&holder.node] {
+                node if node.is_draining => 0,
+                node if node.condition == Condition::Full => repair_after_ms,
+                _ => STUCK_AFTER_MS,
+            };
+            now_ms.saturating_sub(since_ms) >= patience_ms
         })
     };
     let mut wants = Vec::new();
     for (&id, group) in state.groups() {
         let is_dead =
             |node, span_ms: u64| is_dead(node, span_ms.min(in_turn_ms(state, group, now_ms)));
+        let is_stuck = |holder: &Holder| is_stuck(holder) || state.has_dropped(holder.node, id);
         let is_lost = |holder: &Holder| is_dead(holder.node, repair_after_ms) || is_stuck(holder);
         let serving = state.serving(group);
         let has_peers = serving >= group.peers_needed();
@@ -206,6 +207,40 @@ fn has_lost_majority(
     group.is_kept_whole() && group.seats.iter().filter(is_left).count() < quorum(group.seats.len())
 }
 
+/// An empty replica does not [volunteer](Command::Volunteer), since the true logs may be elsewhere. If nothing is known
+/// to have been saved in the group, and all of its holders run, any of them will do.
+fn volunteer_for_unwritten(state: &State, id: GroupId) -> Option<Command> {
+    let group = &state.groups()[&id];
+    let job = (state.jobs().get(&group.job)).or(state.tables.hidden_jobs.get(&group.job))?;
+    let may_use = |circuit: &Circuit| {
+        circuit.input.is_some_and(|it| it.files.group == id)
+            || match &circuit.ending {
+                Some(Ending::Final(_, files) | Ending::Stale(_, files)) => files.group == id,
+                Some(Ending::Imported(_) | Ending::Forgotten) => true,
+                Some(Ending::Failed(_)) | None => false,
+            }
+    };
+    let is_unwritten = || match group.kind {
+        Kind::Files => !job.circuits.iter().any(may_use),
+        Kind::Region(_) => group.stage == Stage::Placed,
+        Kind::Bare => !job.attested.contains_key(&id),
+    };
+    // Founders catch up from each other.
+    let has_moved = group.seats.iter().any(|it| it.generation > 0);
+    let all_run = (group.nodes()).all(|it| state.nodes()[&it].condition == Condition::Up);
+    let first = group.seats.first()?;
+    let (start, count) = first.reported;
+    let order = (start, count.saturating_add(1)).max((state.nodes()[&first.node].starts, 0));
+    (has_moved && all_run && group.former.is_empty() && is_unwritten()).then_some(
+        Command::Volunteer {
+            group: id,
+            seat: Seat(0),
+            generation: first.generation,
+            order,
+        },
+    )
+}
+
 fn others(group: &Group, seat: usize) -> Vec<NodeId> {
     group
         .nodes()
@@ -233,6 +268,11 @@ impl Repairs<'_> {
         (crowding > Crowding::default()).then_some((Want::Spreading(crowding), seat))
     }
 
+    /// Whether `node` has no log of `group`, and has not given such jobs up for lack of room.
+    fn may_get(&self, node: NodeId, group: &Group) -> bool {
+        group.log_holders().all(|it| it != node) && !self.state.lacks_room_for(node, group)
+    }
+
     fn count_copy(&mut self, group: &Group, to: NodeId) {
         let was_idle = !self.incoming.is_at_limit(to) && self.state.nodes()[&to].takes_seats();
         let is_pressing = group.is_searched() || self.state.serving(group) < group.peers_needed();
@@ -256,6 +296,9 @@ impl Repairs<'_> {
             return None;
         }
         if !group.seats.iter().any(|it| state.survives(group, it)) {
+            if let Some(command) = volunteer_for_unwritten(state, id) {
+                return Some(command);
+            }
             let is_former = |node| group.former.contains_key(&node).then_some(false);
             let seat = nodes.iter().position(|it| !is_up(it)).unwrap_or(0);
             nodes[seat] = self.placer.choose(&[], Need::of(group), None, is_former)?;
@@ -274,7 +317,7 @@ impl Repairs<'_> {
                 .iter()
                 .copied()
                 .filter(|it| is_up(it) && *it != nodes[seat]);
-            let is_new = |node| group.log_holders().all(|it| it != node);
+            let is_new = |node| self.may_get(node, group);
             let is_busy = |node| is_new(node).then(|| self.incoming.is_at_limit(node));
             match self
                 .placer
@@ -323,12 +366,7 @@ impl Repairs<'_> {
         } else {
             None
         };
-        let is_busy = |node| {
-            group
-                .log_holders()
-                .all(|it| it != node)
-                .then(|| is_full(node))
-        };
+        let is_busy = |node| self.may_get(node, group).then(|| is_full(node));
         let to = self
             .placer
             .choose(&others(group, seat), Need::of(group), to_beat, is_busy)?;

@@ -85,7 +85,7 @@ fn a_large_job_is_adopted_in_small_parts_and_never_seems_to_have_fewer_circuits(
     adoption.circuits = vec![adoption.circuits[0].clone(); 30_000];
     for command in adoption.clone().commands() {
         let (now_ms, commands) = (0, vec![command.clone()]);
-        assert!(Proposal::V1 { now_ms, commands }.to_bytes().len() < 300 << 10);
+        assert!(Proposal::V2 { now_ms, commands }.to_bytes().len() < 300 << 10);
         fleet.run(command).unwrap();
         assert_eq!(
             fleet.state.summary(adoption.job, 0).unwrap().circuits,
@@ -96,11 +96,11 @@ fn a_large_job_is_adopted_in_small_parts_and_never_seems_to_have_fewer_circuits(
 }
 
 #[test]
-fn a_purged_job_that_a_node_retains_has_another_week_and_no_late_command_a_third() {
+fn a_purged_job_that_a_node_retains_stays_until_it_is_deleted_and_no_late_command_brings_it_back() {
     let (mut fleet, job, group) = finished(5, None);
     let adoption = fleet.state.adoption(job).unwrap();
     fleet.run(Command::Delete(job.into())).unwrap();
-    let mut late = vec![Command::Purge(job.into(), Some(NodeId(0)))];
+    let mut late = crate::deletions::shortages(&fleet, job);
     fleet.propose(late.clone());
     for _ in 0..3 {
         let retain = Command::Retain(fleet.state.job_register().fence(job), "night".into());
@@ -108,13 +108,33 @@ fn a_purged_job_that_a_node_retains_has_another_week_and_no_late_command_a_third
         adopt(&mut fleet, &adoption).unwrap();
         late.push(retain);
         fleet.propose(late.clone());
-        pass(&mut fleet, RETENTION_MS - 10_000);
+        pass(&mut fleet, 2 * RETENTION_MS);
         assert!(fleet.state.jobs().is_empty() && fleet.state.seats(group).is_some());
-        assert_eq!(fleet.state.health(), Health::default());
+        assert_eq!(fleet.state.health().set_aside, ["night"]);
 
-        late.push(Command::Purge(fleet.state.job_fence(job), Some(NodeId(0))));
+        late.push(Command::Delete(fleet.state.job_fence(job)));
+        late.extend(crate::deletions::shortages(&fleet, job));
         fleet.propose(late.clone());
         fleet.propose(late.clone());
-        assert_eq!(fleet.state.fate("night"), Fate::Purged(Some("n0".into())));
+        let names = Some("n0, n1, n2".into());
+        assert_eq!(fleet.state.fate("night"), Fate::Purged(names));
+    }
+}
+
+#[test]
+fn a_result_that_is_found_replaces_the_failure_of_a_circuit_whose_upload_was_lost() {
+    let (mut fleet, found, _) = forgotten();
+    let mut unsent = found.clone();
+    unsent.circuits[0].input = None;
+    unsent.circuits[0].ending = Some(Ending::Failed("it was not uploaded in time".into()));
+    let ending = |fleet: &Fleet| fleet.state.jobs()[&found.job].circuits[0].ending.clone();
+    adopt(&mut fleet, &unsent).unwrap();
+
+    let (now_ms, commands) = (0, found.clone().commands());
+    fleet.state.apply(Proposal::V1 { now_ms, commands });
+    assert_eq!(ending(&fleet), unsent.circuits[0].ending);
+    for adoption in [&found, &unsent] {
+        adopt(&mut fleet, adoption).unwrap();
+        assert_eq!(ending(&fleet), found.circuits[0].ending);
     }
 }

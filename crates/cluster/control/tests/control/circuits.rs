@@ -52,6 +52,8 @@ fn a_dead_owner_is_replaced_within_seconds_and_changes_nothing_afterwards() {
     for command in [
         Command::Improve(old, best(1)),
         Command::Resign(old),
+        Command::Decline(old, "no room".into()),
+        Command::EndSearch(old, EarlyEnd::MinGain),
         Command::Abandon(old, unlisted),
         late_place,
         Command::CommitRound(old, round(&[], &[unlisted])),
@@ -227,7 +229,7 @@ fn an_urgent_job_gets_the_room_for_its_owners_first() {
 }
 
 #[test]
-fn a_circuit_that_fits_no_node_or_is_never_uploaded_fails_alone() {
+fn a_circuit_that_is_never_uploaded_fails_alone_and_one_that_fits_no_node_does_not() {
     let mut fleet = Fleet::new(5, 0);
     let job = fleet.submit(3);
     fleet.upload(job, 0, MIB);
@@ -242,19 +244,12 @@ fn a_circuit_that_fits_no_node_or_is_never_uploaded_fails_alone() {
     };
     let failed = |reason: &str| Some(Ending::Failed(reason.into()));
     fleet.step();
-    assert_eq!(
-        endings(&fleet),
-        [
-            None,
-            failed("it would not fit in memory: it needs a node with 5000 MiB to spare"),
-            None
-        ]
-    );
+    assert_eq!(endings(&fleet), [None, None, None]);
     fleet.run(Command::Stop(job)).unwrap();
     fleet.step();
     assert_eq!(
-        (&endings(&fleet)[0], &endings(&fleet)[2]),
-        (&None, &failed("it was not uploaded in time"))
+        endings(&fleet),
+        [None, None, failed("it was not uploaded in time")]
     );
 }
 

@@ -33,6 +33,12 @@ fn undelete(fleet: &mut Fleet, job: JobKey) -> Command {
     command
 }
 
+/// What the first three nodes say if they lack the room for `job`.
+pub fn shortages(fleet: &Fleet, job: JobKey) -> Vec<Command> {
+    let fence = fleet.state.job_fence(job);
+    Vec::from_iter((0..3).map(|it| Command::Short(fence, NodeId(it), MIB)))
+}
+
 /// Lets `span_ms` pass, of which the last seconds are planned.
 pub fn pass(fleet: &mut Fleet, span_ms: u64) {
     fleet.now_ms += span_ms - 5_000;
@@ -130,37 +136,135 @@ fn a_running_job_loses_its_owners_while_it_is_hidden_and_finishes_when_it_is_bac
     assert_eq!(fleet.run(Command::Resign(old)), Err(Refusal::Superseded));
 }
 
-#[test]
-fn a_full_disk_purges_only_what_a_user_has_deleted_and_is_named() {
-    let (mut fleet, job, _) = finished(5, None);
-    let purge = Command::Purge(job.into(), Some(NodeId(3)));
-    assert_eq!(fleet.run(purge.clone()), Err(Refusal::Superseded));
-    delete(&mut fleet, job);
-    let mut recovered = fleet.state.clone();
-    fleet.run(purge.clone()).unwrap();
-    assert_eq!(fleet.state.fate("night"), Fate::Purged(Some("n3".into())));
-    assert_eq!(fleet.state.health().early_purges[0].id, "night");
-    pass(&mut fleet, RETENTION_MS);
-    assert_eq!(fleet.state.health(), Health::default());
-
-    // A decision that the recovery has lost may have undeleted it.
-    let (now_ms, commands) = (RETENTION_MS - 1, vec![Command::Recover(1), purge]);
-    assert!(recovered.apply(Proposal::V1 { now_ms, commands })[1].is_err());
-    assert_eq!(recovered.health().set_aside, ["night"]);
-    let purge_ms = recovered.job_register().hidden()[&job].purge_ms;
-    assert_eq!(purge_ms, now_ms + RETENTION_MS);
+fn duty(fleet: &Fleet, node: u64, group: GroupId) -> Duty {
+    let node = fleet.live()[node as usize];
+    fleet.state.assignment(node, None).unwrap().groups[&group].duty
 }
 
 #[test]
-fn a_purge_that_a_node_doubts_begins_another_week() {
+fn a_deleted_job_is_purged_early_only_once_most_holders_are_short_and_they_are_named() {
+    let (mut fleet, job, group) = finished(5, None);
+    let short = shortages(&fleet, job);
+    assert!(fleet.propose(short.clone()).iter().all(Result::is_err));
+    delete(&mut fleet, job);
+    let purge = Command::Purge(job.into(), Some(NodeId(3)));
+    assert_eq!(fleet.run(purge), Err(Refusal::Superseded));
+    fleet.propose([&short[..2], &short[..2]].concat());
+    pass(&mut fleet, RETENTION_MS / 2);
+    assert!(is_hidden(&fleet) && duty(&fleet, 1, group) == Duty::Merge);
+    let health = fleet.state.health();
+    assert_eq!((health.short_groups, health.dropped_copies.len()), (0, 2));
+
+    fleet.run(short[2].clone()).unwrap();
+    let names = Some("n0, n1, n2".into());
+    assert_eq!(fleet.state.fate("night"), Fate::Purged(names));
+    assert_eq!(fleet.state.health().early_purges[0].id, "night");
+    pass(&mut fleet, RETENTION_MS);
+    assert_eq!(fleet.state.health(), Health::default());
+}
+
+#[test]
+fn disks_that_are_short_in_turn_get_the_job_back_and_purge_nothing() {
+    let (mut fleet, job, group) = finished(5, None);
+    delete(&mut fleet, job);
+    for (node, short) in (0..).zip(shortages(&fleet, job)) {
+        fleet.run(short).unwrap();
+        fleet.wait(2_000);
+        assert_eq!(holders(&fleet, group), 4);
+        fleet.run(Command::Room(job, NodeId(node))).unwrap();
+        fleet.wait(2_000);
+        assert_eq!(holders(&fleet, group), 5);
+    }
+    assert!(is_hidden(&fleet));
+}
+
+#[test]
+fn a_short_disk_keeps_its_copy_unless_three_others_are_whole_and_the_job_is_unwanted() {
+    let (mut fleet, job, group) = finished(5, None);
+    delete(&mut fleet, job);
+    let short = shortages(&fleet, job).remove(0);
+    fleet.silent.extend([NodeId(3), NodeId(4)]);
+    fleet.wait(10_000);
+    fleet.run(short.clone()).unwrap();
+    assert!(matches!(duty(&fleet, 0, group), Duty::Serve(_)));
+    fleet.silent.clear();
+    fleet.wait(2_000);
+    fleet.run(short).unwrap();
+    assert_eq!(duty(&fleet, 0, group), Duty::Merge);
+    undelete(&mut fleet, job);
+    assert!(matches!(duty(&fleet, 0, group), Duty::Serve(_)));
+}
+
+#[test]
+fn a_dropped_copy_goes_to_a_machine_with_room_and_not_back() {
+    let (mut fleet, job, group) = finished(6, None);
+    delete(&mut fleet, job);
+    for copies in [5, 4] {
+        let node = fleet.nodes_of(group)[0];
+        (fleet.run(Command::Short(job.into(), node, MIB))).unwrap();
+        fleet.wait(10_000);
+        assert_eq!(holders(&fleet, group), copies);
+    }
+    assert_eq!(moves(&fleet.wait(20 * REPAIR_AFTER_MS)), []);
+    assert_eq!(fleet.state.health().short_groups, 0);
+}
+
+#[test]
+fn a_job_that_a_recovery_may_have_hidden_stays_until_a_user_deletes_it() {
+    let (mut fleet, job, _) = finished(5, None);
+    delete(&mut fleet, job);
+    fleet.run(Command::Recover(1)).unwrap();
+    pass(&mut fleet, 3 * RETENTION_MS);
+    let mut purges = shortages(&fleet, job);
+    purges.push(Command::Purge(fleet.state.job_fence(job), None));
+    assert!(fleet.propose(purges).iter().all(Result::is_err));
+    assert_eq!(fleet.state.health().set_aside, ["night"]);
+
+    delete(&mut fleet, job);
+    pass(&mut fleet, RETENTION_MS - 10_000);
+    assert!(is_hidden(&fleet));
+    pass(&mut fleet, 20_000);
+    assert_eq!(fleet.state.fate("night"), Fate::Purged(None));
+}
+
+#[test]
+fn a_recovery_keeps_the_groups_whose_round_it_may_have_lost() {
+    let mut fleet = Fleet::new(5, 0);
+    let job = fleet.submit(1);
+    fleet.upload(job, 0, MIB);
+    fleet.step();
+    let region = fleet.place(job, Some(0), MIB).unwrap();
+    fleet.run(Command::Recover(1)).unwrap();
+    fleet.wait(10_000);
+    assert_eq!(holders(&fleet, region), 5);
+    assert!(fleet.state.seating(region).is_some());
+    assert!(!fleet.state.groups()[&region].is_searched());
+}
+
+#[test]
+#[should_panic(expected = "its diffs count in no result")]
+fn known_issue_a_round_that_a_recovery_has_lost_is_left_out_of_the_result() {
+    let mut fleet = Fleet::new(5, 0);
+    let job = fleet.submit(1);
+    let circuit = fleet.upload(job, 0, MIB);
+    fleet.step();
+    let region = fleet.place(job, Some(0), MIB).unwrap();
+    fleet.run(Command::Recover(1)).unwrap();
+    fleet.wait(10_000);
+    let taken_up = Command::CommitRound(fleet.fence(circuit), round(&[], &[region]));
+    assert!(fleet.run(taken_up).is_ok(), "its diffs count in no result");
+}
+
+#[test]
+fn a_purge_that_a_node_doubts_is_undone() {
     let (mut fleet, job, _) = finished(5, None);
     let doubt = Command::SetAside(job.into(), "night".into());
     assert_eq!(fleet.run(doubt.clone()), Err(Refusal::Superseded));
     delete(&mut fleet, job);
     pass(&mut fleet, RETENTION_MS + 10_000);
     fleet.run(doubt.clone()).unwrap();
+    pass(&mut fleet, 2 * RETENTION_MS);
     assert!(is_hidden(&fleet) && !fleet.state.job_register().is_purged(job));
-    assert!((fleet.run(Command::Purge(job.into(), Some(NodeId(0))))).is_err());
 
     undelete(&mut fleet, job);
     assert_eq!(fleet.run(doubt), Err(Refusal::Superseded));
@@ -200,11 +304,13 @@ fn no_late_deletion_undeletion_or_purge_undoes_a_newer_one() {
     let (mut fleet, job, _) = finished(5, None);
     let mut late = Vec::new();
     for _ in 0..3 {
-        let purge = Command::Purge(fleet.state.job_fence(job), Some(NodeId(0)));
+        let purges = shortages(&fleet, job);
         let deletion = delete(&mut fleet, job);
         fleet.propose(late.clone());
         assert!(is_hidden(&fleet));
-        late.extend([deletion, purge, undelete(&mut fleet, job)]);
+        late.push(deletion);
+        late.extend(purges);
+        late.push(undelete(&mut fleet, job));
         fleet.propose(late.clone());
         assert_eq!(fleet.state.job_with_id("night"), Some(job));
     }
@@ -227,6 +333,11 @@ fn a_node_leaves_with_a_hidden_job_only_if_no_other_can_take_it() {
         let (mut fleet, job, group) = finished(nodes, None);
         let leaving = fleet.nodes_of(group)[0];
         delete(&mut fleet, job);
+        if nodes == 5 {
+            // Only a dead one may leave fewer.
+            fleet.silent.insert(leaving);
+            fleet.wait(10_000);
+        }
         fleet.run(Command::Drain(leaving, 1)).unwrap();
         assert_eq!(fleet.run(Command::Remove(leaving)).is_ok(), nodes == 5);
         fleet.wait(10_000);
@@ -268,19 +379,20 @@ fn no_late_command_for_a_node_meets_its_replacement_or_brings_it_back() {
 }
 
 #[test]
-fn a_doubted_deletion_is_named_and_has_its_whole_week_until_a_user_repeats_it() {
+fn a_doubted_deletion_is_named_and_stays_until_a_user_repeats_it() {
     let (mut fleet, job, _) = finished(5, None);
     let (first, doubt) = (delete(&mut fleet, job), Command::Doubt(job.into()));
     pass(&mut fleet, RETENTION_MS / 2);
     fleet.run(doubt.clone()).unwrap();
     assert_eq!(fleet.run(first), Err(Refusal::Superseded));
-    pass(&mut fleet, RETENTION_MS - 10_000);
+    pass(&mut fleet, 2 * RETENTION_MS);
     assert_eq!(fleet.state.health().set_aside, ["night"]);
-    let purge = Command::Purge(fleet.state.job_fence(job), Some(NodeId(0)));
-    assert!(fleet.run(purge.clone()).is_err());
+    let purges = shortages(&fleet, job);
+    assert!(fleet.propose(purges.clone()).iter().all(Result::is_err));
 
     delete(&mut fleet, job);
     assert_eq!(fleet.run(doubt), Err(Refusal::Superseded));
     assert_eq!(fleet.state.health(), Health::default());
-    fleet.run(purge).unwrap();
+    fleet.propose(purges);
+    assert!(fleet.state.job_register().is_purged(job));
 }

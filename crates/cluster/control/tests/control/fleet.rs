@@ -46,7 +46,7 @@ pub fn profile(number: u64, zones: u64) -> Profile {
         address: format!("m{number}:7411"),
         machine: format!("m{number}"),
         zone: number.checked_rem(zones).map(|it| format!("z{it}")),
-        folder: FolderId(number),
+        folder: FolderId(1_000 + number),
         memory_bytes: 2_800 * MIB,
         stores: true,
         threads: 1,
@@ -113,7 +113,7 @@ impl Fleet {
     }
 
     pub fn propose(&mut self, commands: Vec<Command>) -> Vec<Outcome> {
-        let proposal = Proposal::V1 {
+        let proposal = Proposal::V2 {
             now_ms: self.now_ms,
             commands,
         };

@@ -47,7 +47,7 @@ fn a_replacement_takes_a_dead_nodes_name_and_shuts_its_old_folder_out() {
     assert_eq!((seat.generation, seat.behind_since_ms), (1, Some(5_000)));
     let old = Heartbeat {
         node: NodeId(0),
-        folder: FolderId(0),
+        folder: profile(0, 0).folder,
         is_full: false,
     };
     assert_eq!(
@@ -74,7 +74,7 @@ fn a_full_node_keeps_its_seats_and_gets_no_more() {
     let mut fleet = Fleet::new(6, 0);
     let full = Heartbeat {
         node: NodeId(2),
-        folder: FolderId(2),
+        folder: profile(2, 0).folder,
         is_full: true,
     };
     fleet.night(&[MIB; 12]);

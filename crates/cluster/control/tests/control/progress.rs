@@ -5,7 +5,7 @@ use regraft_control::*;
 use crate::fleet::{Fleet, MIB, STEP_MS, profile, submission};
 
 /// So many storing nodes with these `threads`, and so many `workers` with twice their memory.
-fn spot_fleet(storing: u64, threads: u32, workers: u64) -> Fleet {
+pub fn spot_fleet(storing: u64, threads: u32, workers: u64) -> Fleet {
     let node = |number| match number < storing {
         true => Profile {
             threads,
@@ -21,7 +21,7 @@ fn spot_fleet(storing: u64, threads: u32, workers: u64) -> Fleet {
 }
 
 /// Lets `span_ms` pass, in which each live node `says` what hinders it. Returns how often an owner was assigned.
-fn pass(fleet: &mut Fleet, span_ms: u64, says: impl Fn(&Fleet, NodeId) -> Hindrances) -> usize {
+pub fn pass(fleet: &mut Fleet, span_ms: u64, says: impl Fn(&Fleet, NodeId) -> Hindrances) -> usize {
     let step = |_| {
         for node in fleet.live() {
             let hindrances = says(fleet, node);
@@ -33,7 +33,7 @@ fn pass(fleet: &mut Fleet, span_ms: u64, says: impl Fn(&Fleet, NodeId) -> Hindra
     plans.filter(|it| matches!(it, Command::Assign(..))).count()
 }
 
-fn nothing(_: &Fleet, _: NodeId) -> Hindrances {
+pub fn nothing(_: &Fleet, _: NodeId) -> Hindrances {
     Hindrances::default()
 }
 
@@ -44,18 +44,18 @@ fn disk_if(is_stalled: bool) -> Hindrances {
     }
 }
 
-fn owned(fleet: &mut Fleet, bytes: u64) -> CircuitId {
+pub fn owned(fleet: &mut Fleet, bytes: u64) -> CircuitId {
     let job = fleet.submit(1);
     let id = fleet.upload(job, 0, bytes);
     assert_eq!(pass(fleet, 1_000, nothing), 1);
     id
 }
 
-fn owner(fleet: &Fleet, id: CircuitId) -> NodeId {
+pub fn owner(fleet: &Fleet, id: CircuitId) -> NodeId {
     fleet.state.circuit(id).unwrap().owner.unwrap()
 }
 
-fn summary(fleet: &Fleet, id: CircuitId) -> JobSummary {
+pub fn summary(fleet: &Fleet, id: CircuitId) -> JobSummary {
     let mut summary = fleet.state.summary(id.job, 0).unwrap();
     (fleet.planner.progress).explain(&fleet.state, &mut summary, fleet.now_ms);
     summary
@@ -139,7 +139,7 @@ fn a_circuit_that_fits_no_node_that_is_left_is_postponed_at_its_deadline_and_goe
     fleet.silent.insert(worker);
     pass(&mut fleet, 600_000, nothing);
     let held = summary(&fleet, id);
-    assert_eq!(held.holdups[&0], Holdup::NoRoom(4_000 * MIB));
+    assert_eq!(held.holdups[&0], Holdup::TooLarge(4_000 * MIB));
     assert!(!held.is_postponed);
 
     fleet.run(Command::Stop(id.job)).unwrap();

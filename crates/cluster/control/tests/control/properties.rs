@@ -92,7 +92,10 @@ fn any_command(fleet: &mut Fleet, rng: &mut Rng) -> Option<Command> {
                 end_ms: rng.u64(..),
             },
         ),
-        34 => Command::Resign(fence),
+        34 => match fence.epoch % 3 {
+            0 => Command::Decline(fence, "no room".into()),
+            _ => Command::Resign(fence),
+        },
         35 => Command::Abandon(fence, *one_of(rng, groups(Kind::Region(place)))?.0),
         _ => {
             let group = fleet.new_group(job, rng.bool().then_some(place), rng.u64(1..900) * MIB);
@@ -231,7 +234,8 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
         }
 
         let mut replayed = State::new(fleet.state.settings(), ClusterEpoch(1));
-        for proposal @ Proposal::V1 { commands, .. } in &fleet.log {
+        for proposal in &fleet.log {
+            let (_, commands) = proposal.clone().into_parts();
             let outcomes = replayed.apply(Proposal::from_bytes(&proposal.to_bytes()).unwrap());
             accepted.extend(
                 commands
@@ -243,7 +247,7 @@ fn nothing_goes_back_and_all_is_whole_once_the_faults_stop() {
         }
         assert_eq!(replayed, fleet.state, "seed {seed}");
     }
-    assert_eq!(accepted.len(), 23, "the seeds must try every command");
+    assert_eq!(accepted.len(), 25, "the seeds must try every command");
 }
 
 /// The commands that were sent before come again, in any order, while jobs are deleted and had back.
@@ -257,9 +261,9 @@ fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
         for _ in 0..60 {
             let job = fleet.state.job_fence(*rng.choice(&jobs).unwrap());
             let node = one_of(&mut rng, fleet.live().into_iter());
-            let command = match rng.u32(..10) {
-                0 => Command::Purge(job, node),
-                1..5 => Command::Delete(job),
+            let command = match rng.u32(..12) {
+                0..3 => Command::Short(job, node.unwrap(), 0),
+                3..7 => Command::Delete(job),
                 _ => Command::Undelete(job),
             };
             // One that has changed nothing could do so when it comes again, as if it were the first time.
@@ -270,11 +274,8 @@ fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
             }
             fleet.step();
 
-            let sent = fleet
-                .log
-                .iter()
-                .flat_map(|Proposal::V1 { commands, .. }| commands);
-            let sent = Vec::from_iter(sent.cloned());
+            let sent = fleet.log.iter().flat_map(|it| it.clone().into_parts().1);
+            let sent = Vec::from_iter(sent);
             let late = Vec::from_iter((0..50).filter_map(|_| rng.choice(&sent).cloned()));
             let fates = |state: &State| {
                 let register = state.job_register();
@@ -283,7 +284,7 @@ fn no_late_command_changes_which_jobs_are_listed_hidden_or_purged() {
             };
             let mut state = fleet.state.clone();
             let (now_ms, commands) = (fleet.now_ms, late);
-            state.apply(Proposal::V1 { now_ms, commands });
+            state.apply(Proposal::V2 { now_ms, commands });
             assert_eq!(fates(&state), fates(&fleet.state), "seed {seed}");
             assert_eq!(State::from_bytes(&state.to_bytes()).unwrap(), state);
         }
@@ -353,9 +354,9 @@ fn a_command_that_has_had_its_effect_has_none_at_any_later_time() {
         }
         let mut state = State::new(fleet.state.settings(), ClusterEpoch(1));
         let mut effective = Vec::<Command>::new();
-        for Proposal::V1 { now_ms, commands } in fleet.log {
+        for (now_ms, commands) in fleet.log.into_iter().map(Proposal::into_parts) {
             let apply =
-                |state: &mut State, commands| state.apply(Proposal::V1 { now_ms, commands });
+                |state: &mut State, commands| state.apply(Proposal::V2 { now_ms, commands });
             let before = state.clone();
             apply(&mut state, commands.clone());
             if is_same(&before, &state) {
@@ -409,6 +410,6 @@ fn store_a_log_and_its_snapshot() {
         .map(|seed| suffer(seed, 150))
         .find(has_rounds)
         .unwrap();
-    std::fs::write("testdata/snapshot-1", fleet.state.to_bytes()).unwrap();
-    std::fs::write("testdata/log-1", postcard::to_allocvec(&fleet.log).unwrap()).unwrap();
+    std::fs::write("testdata/snapshot-2", fleet.state.to_bytes()).unwrap();
+    std::fs::write("testdata/log-2", postcard::to_allocvec(&fleet.log).unwrap()).unwrap();
 }

@@ -7,6 +7,7 @@ mod reach;
 #[allow(dead_code)]
 #[path = "../../../consensus/tests/faults/tcp.rs"]
 mod tcp;
+mod time;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

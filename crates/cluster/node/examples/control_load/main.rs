@@ -154,7 +154,7 @@ fn found(options: &Options, folder: &std::path::Path) -> Result<Vec<Node>> {
         .iter()
         .map(|it| Command::Join(profile(it), 0))
         .collect();
-    state.apply(Proposal::V1 {
+    state.apply(Proposal::V2 {
         now_ms: 0,
         commands,
     });

@@ -5,51 +5,85 @@ use std::sync::atomic::AtomicBool;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use regraft_diff::Rank;
-use regraft_store::{Best, BestRead, Refusal, Request, Response};
+use regraft_store::{Best, BestRead, Generations, Refusal, Request, Response};
 use tokio::time::timeout;
 
 use super::Client;
 use super::retries::Backoff;
 use crate::{Error, GroupSpec, NodeName};
 
+/// Whether a group with these `generations` may have gone on without a holder.
+pub fn have_seats_moved(generations: &Generations) -> bool {
+    *generations != Generations::default()
+}
+
+/// Who has spoken for a group, from the weakest on.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Vouched {
+    /// Too few replicas that have caught up.
+    ByMinority,
+    /// A majority that has gone on without holders which may alone have a saved record. It is enough to search on.
+    BySurvivors,
+    /// A majority that has every saved record.
+    ByAll,
+}
+
+/// One read of a group's best.
+#[derive(Clone, Copy, Debug)]
+pub struct VouchedBest {
+    /// A saved selection, or `None` for the bare root.
+    pub rank: Option<Rank>,
+    /// Unless that is [all](Vouched::ByAll), a better one may have been saved before the read began.
+    pub vouched: Vouched,
+}
+
 impl Client {
-    /// Asks every replica once for the best selection. The result is never worse than `seen`, and
-    /// is stale unless a majority vouched for it. Fails if none answers.
-    ///
-    /// A successor's majority vouches only for what that has, which is what an owner goes on from.
-    pub async fn read_best(&self, group: &GroupSpec, seen: Option<Rank>) -> Result<Best, Error> {
-        self.majority_best(group, seen).await.map(|it| it.best())
+    /// Asks every replica for the best selection. The result is never worse than `seen`. Fails if none answers.
+    pub async fn read_best(
+        &self,
+        group: &GroupSpec,
+        seen: Option<Rank>,
+    ) -> Result<VouchedBest, Error> {
+        let first = self.majority_best(group, seen).await?;
+        let (Best { rank, stale }, generations) = (first.best(), first.generations());
+        let by = |vouched, rank| Ok(VouchedBest { rank, vouched });
+        if stale {
+            return by(Vouched::ByMinority, rank);
+        } else if !have_seats_moved(&generations) {
+            return by(Vouched::ByAll, rank);
+        }
+        let Some(whole) = self.whole_generations(group).await else {
+            return by(Vouched::BySurvivors, rank);
+        };
+        // The last merge may have come after the first read.
+        match self.majority_best(group, rank).await {
+            Ok(read) if read.best().stale => by(Vouched::ByMinority, read.best().rank),
+            Ok(read)
+                if whole.covers(&read.generations()) && read.generations().covers(&generations) =>
+            {
+                by(Vouched::ByAll, read.best().rank)
+            }
+            _ => by(Vouched::BySurvivors, rank),
+        }
     }
 
-    /// The same, but also stale if a better one may be on disks that a successor has gone on without.
+    /// The same as a user is shown it: stale, unless all have vouched for it.
     pub async fn read_best_ever(
         &self,
         group: &GroupSpec,
         seen: Option<Rank>,
     ) -> Result<Best, Error> {
-        let first = self.majority_best(group, seen).await?;
-        let (Best { rank, stale }, generations) = (first.best(), first.generations());
-        // A succession raises every generation.
-        if stale || generations.0[0] == 0 {
-            return Ok(first.best());
-        }
-        let seating = self
-            .seating(group)
-            .await
-            .ok()
-            .filter(|it| !it.may_lack_saved);
-        let Some(whole) = seating.as_ref().map(crate::spec::generations_of) else {
-            return Ok(Best { rank, stale: true });
-        };
-        // The last merge may have come after the first read.
-        Ok(match self.majority_best(group, rank).await {
-            Ok(read)
-                if whole.covers(&read.generations()) && read.generations().covers(&generations) =>
-            {
-                read.best()
-            }
-            _ => Best { rank, stale: true },
-        })
+        let VouchedBest { rank, vouched } = self.read_best(group, seen).await?;
+        let stale = vouched != Vouched::ByAll;
+        Ok(Best { rank, stale })
+    }
+
+    /// The generations of the seats of `group`, if it is known to wait for no former holder. What a majority of those
+    /// says from now on is [vouched by all](Vouched::ByAll).
+    pub async fn whole_generations(&self, group: &GroupSpec) -> Option<Generations> {
+        let seating = self.seating(group).await.ok()?;
+        (!seating.may_lack_saved).then(|| crate::spec::generations_of(&seating))
     }
 
     async fn majority_best(

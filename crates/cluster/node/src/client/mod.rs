@@ -25,6 +25,7 @@ use regraft_store::{
     Wire,
 };
 
+pub use self::best::{Vouched, VouchedBest, have_seats_moved};
 pub use self::borrowing::Borrowed;
 use self::seats::KnownSeats;
 use crate::cluster::Role;

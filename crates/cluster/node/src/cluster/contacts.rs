@@ -26,6 +26,13 @@ impl Cluster {
         listed.chain(self.hints().lines().map(Into::into)).collect()
     }
 
+    /// Those of its [contacts](Self::contacts) that may vote.
+    pub(crate) fn candidates(&self) -> Vec<String> {
+        let listed = self.members().iter().filter(|it| it.store);
+        let listed = listed.map(Member::contact);
+        listed.chain(self.hints().lines().map(Into::into)).collect()
+    }
+
     /// Notes for later processes that the cluster exists, and the voters of `overview`.
     pub fn remember(&self, overview: &Overview) {
         self.spend_founding_token();

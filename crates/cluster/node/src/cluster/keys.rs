@@ -21,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::{ClusterError, write_private};
 
 /// The ALPN name of this version of the wire protocol.
-pub(crate) const PROTOCOL: &[u8] = b"regraft/11";
+pub(crate) const PROTOCOL: &[u8] = b"regraft/12";
 const AUTHORITY_FILE: &str = "ca.pem";
 /// The start of 2026. No key was made before.
 const EARLIEST_TIME: Duration = Duration::from_secs(1_767_225_600);

@@ -49,14 +49,10 @@ impl Cluster {
     }
 
     /// The voters in the mark, if a node has seen this cluster with this copy of the keys.
-    fn marked_voters(&self) -> Option<BTreeSet<String>> {
+    pub(crate) fn marked_voters(&self) -> Option<BTreeSet<String>> {
         let text = std::fs::read_to_string(self.keys_dir().join(MARK_NAME)).ok()?;
         let mut words = text.split_whitespace();
         (words.next() == Some(self.id())).then(|| words.map(Into::into).collect())
-    }
-
-    pub(crate) fn is_marked_as_founded(&self) -> bool {
-        self.marked_voters().is_some()
     }
 
     /// The voters that the cluster has been seen with from this machine, and that the file does not list.

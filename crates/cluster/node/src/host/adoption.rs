@@ -74,7 +74,7 @@ fn found_group(id: GroupId, finds: &Finds) -> Option<FoundGroup> {
     })
 }
 
-/// For a `job` whose notes tell of these `circuits`.
+/// For a `job` whose notes or copies tell of these `circuits`.
 fn adoption(job: JobKey, finds: &Finds, mut circuits: Vec<Circuit>) -> Option<Adoption> {
     let seatings = || finds.values().flatten().map(|it| &it.seating);
     // So a job whose files are out of reach does not pass for one with no circuits.
@@ -91,11 +91,19 @@ fn adoption(job: JobKey, finds: &Finds, mut circuits: Vec<Circuit>) -> Option<Ad
         gates: 0,
     };
     let ids = BTreeSet::from_iter(seatings().map(|it| it.group));
+    let groups = Vec::from_iter(ids.into_iter().filter_map(|id| found_group(id, finds)));
+    let found = BTreeSet::from_iter(groups.iter().map(|it| it.id));
+    // An imported circuit lists its latest regions only for `status`.
+    for circuit in &mut circuits {
+        if !circuit.regions.iter().all(|it| found.contains(it)) {
+            (circuit.rounds, circuit.regions) = Default::default();
+        }
+    }
     Some(Adoption {
         job,
         submission,
         circuits,
-        groups: (ids.into_iter().filter_map(|id| found_group(id, finds))).collect(),
+        groups,
     })
 }
 
@@ -201,17 +209,20 @@ impl Host {
         let ask =
             async |name: String| match client.ask_member(&name.parse().ok()?, Ask::Find(job)).await
             {
-                Ok(Told::Found(finds)) => Some((name, finds)),
+                Ok(Told::Found(finds, copy)) => Some(((name, finds), copy)),
                 _ => None,
             };
         let live = members.into_iter().filter(|it| it.1.is_up());
         let calls = Vec::from_iter(live.map(|it| ask(it.1.profile.name)));
-        let mut finds = Finds::from_iter(join_all(calls).await.into_iter().flatten());
+        let (mut finds, copies): (Finds, Vec<_>) =
+            join_all(calls).await.into_iter().flatten().unzip();
         let notes = finds
             .values_mut()
             .flatten()
             .flat_map(|it| it.notes.drain(..));
-        let circuits = service.circuits_in(&Vec::from_iter(notes));
+        let notes = Vec::from_iter(notes);
+        let copy = copies.into_iter().find(|it| !it.is_empty());
+        let circuits = copy.unwrap_or_else(|| service.circuits_in(&notes));
         let adoption = adoption(job, &finds, circuits)?;
         let id = adoption.submission.id.clone();
         let refused =

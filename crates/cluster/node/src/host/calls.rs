@@ -19,6 +19,18 @@ const ORDERS_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a request waits for a replica that has been opened for it. Others may answer meanwhile.
 const OPENING_PATIENCE: Duration = Duration::from_secs(5);
 
+impl GroupHandle {
+    /// Waits a while for a replica that has been opened for its callers.
+    async fn await_opening(&self) {
+        let since = self.opened_for_callers();
+        if let Some(patience) = since.and_then(|it| OPENING_PATIENCE.checked_sub(it.elapsed())) {
+            let _or_unknown = timeout(patience, self.watch().wait_for(|it| it.ready))
+                .await
+                .is_ok();
+        }
+    }
+}
+
 impl Host {
     pub(crate) async fn carry_out(&self, call: Call) -> Result<Answer, Error> {
         match &call {
@@ -34,6 +46,11 @@ impl Host {
             Call::Store(group, request) => self.request(group, request).await.map(Answer::Store),
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;
+                if self.has_bookmark(group)
+                    && let Ok(resumed) = self.needed_group(group, Urgency::Now)
+                {
+                    resumed.await_opening().await;
+                }
                 let serving = self.group(group).ok().filter(|at| at.status().is_serving());
                 if let Some(group) = &serving {
                     group.note_use();
@@ -52,7 +69,7 @@ impl Host {
                 Ok(Answer::Done)
             }
             Call::Membership(ask) => self.answer_member(ask).await.map(Answer::Membership),
-            Call::Status => Ok(Answer::Status(self.status().into())),
+            Call::Status => Ok(Answer::Status(self.inspect().await.into())),
         };
         outcome.map_err(|error| match self.0.stopped.borrow().clone() {
             Some(cause) => Error::Unreachable {
@@ -88,7 +105,7 @@ impl Host {
         })
     }
 
-    /// The same, but one that has rested since the start is opened.
+    /// The same, but one that rests is opened.
     pub(super) fn needed_group(&self, id: GroupId, urgency: Urgency) -> Result<GroupHandle, Error> {
         self.group(id).or_else(|_| {
             self.end_rest(id, urgency);
@@ -97,10 +114,8 @@ impl Host {
     }
 
     pub(super) fn group_status(&self, id: GroupId) -> Result<GroupStatus, Error> {
-        match self.look_at(id, |slot| {
-            Ok(slot.summary.as_ref().map(|it| it.status(&slot.tenure)))
-        })? {
-            Some(status) => Ok(status),
+        match self.look_at(id, |slot| Ok(slot.rest.as_deref().copied()))? {
+            Some(rest) => Ok(self.inspect_resting(rest)),
             None => Ok(self.group(id)?.inspect()),
         }
     }
@@ -144,14 +159,7 @@ impl Host {
             _ => true,
         };
         if self.0.data.is_some() && needs_readiness && !group.status().ready {
-            if let Some(patience) = group
-                .opened_for_callers()
-                .and_then(|it| OPENING_PATIENCE.checked_sub(it.elapsed()))
-            {
-                let _or_unknown = timeout(patience, group.watch().wait_for(|it| it.ready))
-                    .await
-                    .is_ok();
-            }
+            group.await_opening().await;
             if !group.status().ready {
                 // Reading a long log takes a while, and other replicas can answer meanwhile.
                 return Err(Refusal::Unknown.into());

@@ -1,5 +1,6 @@
 //! A node's data folder: a lock, the name of its owner, the libraries, and a folder for each replica.
 
+mod imported;
 mod libraries;
 mod reserve;
 mod seats;
@@ -15,8 +16,8 @@ use nix::unistd::{AccessFlags, access};
 use regraft_runtime::fs::{modified, read_dir, sync_all};
 use regraft_runtime::sync::Mutex;
 use regraft_store::{
-    BlobId, ClusterTag, Disk, Folder, FormerLog, Generations, GroupId, Libraries, Wire,
-    catalogue_owner, first_seat,
+    BlobId, ClusterTag, Folder, FormerLog, Generations, GroupId, Libraries, Wire, catalogue_owner,
+    first_seat, open_existing,
 };
 
 pub(super) use self::reserve::no_room;
@@ -31,6 +32,7 @@ use crate::{Cluster, GroupSpec, NodeName};
 const LOCK_FILE: &str = "lock";
 pub(super) const OWNER_FILE: &str = "owner";
 pub(super) const MEMBER_FILE: &str = "member";
+pub(super) const FOLDER_FILE: &str = "folder";
 pub(super) const CONTROL_FOLDER: &str = "control";
 /// An operator's list of jobs that the next start is to undelete.
 const UNDELETE_FILE: &str = "undelete";
@@ -40,6 +42,10 @@ const LIBRARIES_FOLDER: &str = "libraries";
 const LOG_FILE: &str = "log";
 /// That of a group's folder while it is being removed.
 const REMOVED_EXTENSION: &str = "removed";
+
+/// A file's inode, length and time. One of them changes if it is replaced, cut or written to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct FileState(u64, u64, (i64, i64));
 
 pub(super) struct DataFolder {
     path: PathBuf,
@@ -126,7 +132,7 @@ impl DataFolder {
         };
         *self.is_earlier.lock() = true;
         if member.is_some() || !owner::is_earlier(&found, name, cluster) {
-            self.raise_format()?;
+            super::membership::keeping_home(&self.path, || self.raise_format())?;
         }
         Ok(())
     }
@@ -175,9 +181,18 @@ impl DataFolder {
     }
 
     pub fn log(&self, group: GroupId) -> io::Result<Option<Box<dyn regraft_store::File>>> {
-        let open = || Folder::open(self.path_of(group))?.open(LOG_FILE);
-        let exists = self.path_of(group).join(LOG_FILE).try_exists()?;
-        exists.then(open).transpose()
+        open_existing(self.path_of(group).join(LOG_FILE))
+    }
+
+    /// How the log of `group` looks now, if there is one.
+    pub fn log_state(&self, group: GroupId) -> Option<FileState> {
+        let look = || fs::metadata(self.path_of(group).join(LOG_FILE));
+        let found = self.stopwatch.time(look).ok()?;
+        Some(FileState(
+            found.ino(),
+            found.len(),
+            (found.mtime(), found.mtime_nsec()),
+        ))
     }
 
     /// Keeps other users out. A folder that holds their files too stays as it is, but for the parts
@@ -188,10 +203,12 @@ impl DataFolder {
             OWNER_FILE,
             reserve::FILE,
             MEMBER_FILE,
+            FOLDER_FILE,
             CONTROL_FOLDER,
             GROUPS_FOLDER,
             LIBRARIES_FOLDER,
             UNDELETE_FILE,
+            imported::FOLDER,
         ];
         let is_own = |entry: fs::DirEntry| own.iter().any(|name| entry.file_name() == *name);
         let is_all_own = read_dir(&self.path)?.into_iter().all(is_own);
@@ -237,10 +254,13 @@ impl DataFolder {
         Ok(stored.into_iter().map(|(_, file)| file).collect())
     }
 
-    /// The folder of a group's replica, made if need be, and what that now says of the seats.
-    pub fn folder(&self, tenure: &Arc<Tenure>) -> io::Result<(Folder, SeatsFile)> {
+    /// The folder of a group's replica, made if need be, and what that now says of the seats. One that
+    /// `resumes` needs no room.
+    pub fn folder(&self, tenure: &Arc<Tenure>, resumes: bool) -> io::Result<(Folder, SeatsFile)> {
         self.hold_on()?;
-        self.keep_reserve()?;
+        if !(resumes && self.has_log(tenure.spec.id)) {
+            self.keep_reserve()?;
+        }
         let path = self.path_of(tenure.spec.id);
         let folder = Folder::open(&path)?;
         let is_current =
@@ -330,11 +350,6 @@ impl DataFolder {
         let free_bytes = || reserve::free_bytes(&self.path);
         !self.stopwatch.has_stalled()
             && reserve::is_ample(&self.path, self.stopwatch.time(free_bytes))
-    }
-
-    /// Whether its disk has too little room to keep deleted jobs.
-    pub fn is_short_of_room(&self) -> bool {
-        !self.stopwatch.has_stalled() && self.stopwatch.time(|| reserve::is_short(&self.path))
     }
 
     /// The IDs in the file `undelete`, if there is one.

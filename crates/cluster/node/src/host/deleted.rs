@@ -1,25 +1,19 @@
 //! A node's part in [deletions](regraft_control::Deletion).
 //!
-//! It keeps the replicas of a hidden job running, so that they are repaired, but shows them to no client. It asks
-//! for an early purge only if its disk is short of room.
+//! It keeps the replicas of a hidden job running, so that they are repaired, but shows them to no client.
+
+mod shortage;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use regraft_control::{Command, Deletion, Fate, JobFence, JobKey, JobRegister};
+use regraft_control::{Command, Deletion, Fate, JobKey, JobRegister};
 use regraft_controller::Error as ControlError;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::GroupId;
-use tokio::time::sleep;
 
 use super::Host;
-use super::data::no_room;
-use super::plan::Goal;
 use super::slots::{Slot, Slots};
 use crate::Error;
-
-/// How often a node that has hidden jobs looks at the room on its disk.
-const LOOK_GAP: Duration = Duration::from_millis(250);
 
 /// The deleted jobs that can be had back.
 pub(super) type Hidden = BTreeMap<JobKey, Deletion>;
@@ -27,20 +21,6 @@ pub(super) type Hidden = BTreeMap<JobKey, Deletion>;
 impl Slots {
     pub fn is_hidden(&self, slot: &Slot) -> bool {
         self.hidden.contains_key(&slot.tenure.job)
-    }
-
-    /// The job that a full disk gives up first, with its ID.
-    fn next_to_purge(&self) -> Option<(JobFence, String)> {
-        let requested = self.groups.values().filter_map(|slot| {
-            let deletion = self.hidden.get(&slot.tenure.job)?;
-            deletion.is_requested.then_some((deletion, &slot.tenure))
-        });
-        let (deletion, tenure) = requested.min_by_key(|it| (it.0.purge_ms, it.1.job))?;
-        let fence = JobFence {
-            job: tenure.job,
-            undeletions: deletion.undeletions,
-        };
-        Some((fence, tenure.job_id.clone()))
     }
 }
 
@@ -55,48 +35,22 @@ impl Host {
         }
     }
 
-    /// Whether it can free room on its disk by itself.
-    pub(super) fn can_purge(&self) -> bool {
-        self.0.slots.lock().next_to_purge().is_some()
+    /// Has control name and keep all jobs that it calls deleted, and tells whether there were any. It is for a log
+    /// that is from a backup, since a user may have undeleted them after that.
+    pub(super) async fn doubt_all_deletions(
+        &self,
+        jobs: &JobRegister,
+    ) -> Result<bool, ControlError> {
+        let requested = jobs.hidden().iter().filter(|it| it.1.is_requested);
+        self.object(
+            requested
+                .map(|it| Command::Doubt(jobs.fence(*it.0)))
+                .collect(),
+        )
+        .await
     }
 
-    /// Has control purge the oldest deleted job that this node holds, for as long as its disk is short of room.
-    pub(super) async fn purge_for_room(self) -> Option<()> {
-        let mut last = None;
-        loop {
-            sleep(LOOK_GAP).await;
-            let (next, lacks_room) = {
-                let slots = self.0.slots.lock();
-                let is_freeing = |it: &Slot| it.goal(self.name()) == Goal::Remove;
-                if slots.hidden.is_empty() || slots.groups.values().any(is_freeing) {
-                    continue;
-                }
-                // A quota does not show in the free room.
-                let (mut stoppages, cause) = (
-                    slots.groups.values().filter_map(Slot::stoppage),
-                    no_room().to_string(),
-                );
-                let is_since = |at| last.is_none_or(|last| at > last);
-                let lacks_room =
-                    stoppages.any(|it| it.cause.contains(&cause) && is_since(it.since));
-                (slots.next_to_purge(), lacks_room)
-            };
-            let Some(((job, id), reporter)) = next.zip(self.reporter()) else {
-                continue;
-            };
-            let host = self.clone();
-            let is_short = move || host.0.data.iter().any(|it| it.is_short_of_room());
-            if lacks_room || spawn_blocking(is_short).await.ok()? {
-                let purge = vec![Command::Purge(job, Some(reporter.node()))];
-                if (self.client().control().propose(purge).await).is_ok_and(|it| it[0].is_ok()) {
-                    tracing::warn!(job = %id, "its disk is short of room, so a deleted job is purged early");
-                }
-                last = Some(regraft_runtime::time::Instant::now());
-            }
-        }
-    }
-
-    /// Has control name, and keep for a week, the jobs of this folder that it calls deleted, and that the node has never
+    /// Has control name and keep the jobs of this folder that it calls deleted, and that the node has never
     /// seen hidden. Tells whether there were any. It is for a folder that cannot tell the cluster from another history.
     pub(super) async fn doubt_deletions(
         &self,

@@ -1,20 +1,23 @@
 //! The loop that feeds one replica, commits, and sends what comes out.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use regraft_control::Stage;
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::MutexGuard;
 use regraft_runtime::time::Instant;
-use regraft_store::{Output, Replica, Response, Stop, Token, Wire};
+use regraft_store::{Bookmark, Output, Replica, Response, Stop, Token, Wire};
 use tokio::sync::{oneshot, watch};
 
 use super::GroupHandle;
 use super::data::SeatsFile;
 use super::inbox::Input;
 use super::pool::Alarm;
+use super::resting::Rest;
 use super::running::Opening;
+use super::slots::Slot;
 use super::tenure::{Summary, Tenure};
 use crate::GroupStatus;
 use crate::protocol::PeerMessage;
@@ -31,6 +34,8 @@ const CROWDED_PACE: Duration = Duration::from_millis(6);
 
 /// A retired group's replica sleeps once it has been unused for so long. Its owner may still be reading.
 const RETIREMENT: Duration = Duration::from_millis(if cfg!(test) { 200 } else { 5_000 });
+/// It closes after as long again, and a further second for so many bytes of its log, which would have to be read again.
+const BYTES_A_SECOND_OPEN: u64 = 10 << 10;
 
 /// See the module.
 pub(super) struct Driver {
@@ -52,6 +57,10 @@ pub(super) struct Driver {
     /// When the replica's timers must next run, if ever.
     due: Option<Instant>,
     alarm: Option<Alarm>,
+    /// When a peer last spoke.
+    heard: Instant,
+    /// Whether its last round has left it with nothing to do, for long enough to close.
+    is_done: bool,
 }
 
 /// Why a driver has let go of its thread.
@@ -59,6 +68,8 @@ pub(super) enum Pause {
     /// It goes on at the next input, which may be there already.
     Idle,
     Closed,
+    /// Its log is to rest, as it stood under this tenure.
+    Resting(Box<(Rest, Bookmark, Arc<Tenure>)>),
 }
 
 impl Driver {
@@ -78,6 +89,8 @@ impl Driver {
             introduced: false,
             due: Some(Instant::now()),
             alarm: None,
+            heard: Instant::now(),
+            is_done: false,
         }
     }
 
@@ -128,7 +141,37 @@ impl Driver {
             }
             linger = LINGER * u32::from(has_room && self.due.is_some());
         }
-        Ok(self.pause())
+        Ok(self.close_if_done()?.unwrap_or_else(|| self.pause()))
+    }
+
+    /// An input that comes meanwhile is lost, as if on its way.
+    fn close_if_done(&mut self) -> Result<Option<Pause>, Stop> {
+        let (host, id) = (self.group.host(), self.group.id());
+        let may_close = || (host.0.slots.lock().groups.get(&id)).is_some_and(Slot::may_close);
+        let data = host.0.data.as_ref();
+        let Some(data) =
+            data.filter(|_| self.is_done && self.group.inbox().is_empty() && may_close())
+        else {
+            return Ok(None);
+        };
+        let mut guard = self.group.0.replica.lock();
+        let replica = guard.as_mut().expect("only its driver takes it away");
+        // In this order, so that no other's write passes for the replica's own.
+        let seen = data.log_state(id);
+        replica.inspect()?;
+        let rest = Rest {
+            status: *self.status.borrow(),
+            log_bytes: replica.log_size(),
+            seen,
+        };
+        let bookmark = replica.bookmark().filter(|_| seen.is_some());
+        Ok(bookmark.map(|it| Pause::Resting(Box::new((rest, it, self.tenure.clone())))))
+    }
+
+    /// When a replica whose log has so many `bytes`, and is at rest, may close.
+    fn closing_time(&self, bytes: u64) -> Instant {
+        let last = self.heard.max(self.group.last_use().unwrap_or(self.epoch));
+        last + 2 * RETIREMENT + Duration::from_secs(bytes / BYTES_A_SECOND_OPEN)
     }
 
     /// Lets records gather `until` the next round. Acknowledgements cost no sync, so they do not wait.
@@ -255,6 +298,13 @@ impl Driver {
                 shared.host.libraries().blobs_of(status.id),
             )
         });
+        let closing = summary.as_ref().map(|it| self.closing_time(it.log_bytes));
+        self.is_done = closing.is_some_and(|it| it <= Instant::now());
+        self.due = (self
+            .due
+            .into_iter()
+            .chain(closing.filter(|_| !self.is_done)))
+        .min();
         MutexGuard::unlock_fair(guard);
         self.store_tenure(summary);
         if is_wanted && !std::mem::replace(&mut self.introduced, true) {
@@ -271,7 +321,10 @@ impl Driver {
                 self.callers.insert(Token(self.next_token), caller);
                 replica.request(Token(self.next_token), request);
             }
-            Input::Message(message) => replica.receive(message),
+            Input::Message(message) => {
+                self.heard = Instant::now();
+                replica.receive(message);
+            }
             Input::Nudge(seat) => replica.nudge(seat),
             Input::Woken => {}
         }
@@ -312,6 +365,10 @@ impl Driver {
         let mut stats = replica.stats();
         holdings.generations = stats.generations;
         drop(holdings);
+        *self.group.0.standing.lock() = replica.standing();
+        (self.group.0.has_nothing_to_copy).store(replica.has_nothing_to_copy(), SeqCst);
+        let level = replica.level_peers().map(|it| 1 << it.0).sum();
+        self.group.0.level_peers.store(level, SeqCst);
         let old = *self.status.borrow();
         stats.pushed_back += self.group.inbox().pushed_back();
         let new = GroupStatus {

@@ -1,6 +1,6 @@
 //! The handle by which others reach one replica.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{
     Batch, Generations, GroupId, Proofs, Prover, Receipt, Refusal, Replica, Request, Response,
-    SAVED_COPIES, Seat, Stop,
+    SAVED_COPIES, Seat, Standing, Stop,
 };
 use tokio::sync::{oneshot, watch};
 
@@ -38,7 +38,7 @@ pub struct GroupHandle(pub(super) Arc<Shared>);
 pub(super) enum Occasion {
     /// Its group is younger than the node's start.
     Founding,
-    /// It had rested since the start, and is needed now.
+    /// It had rested, and is needed now.
     Demand,
     Other,
 }
@@ -55,6 +55,12 @@ pub(super) struct Shared {
     is_confirmed: AtomicBool,
     /// Whether it began with no log.
     pub was_empty: AtomicBool,
+    /// After its last round. It stays when the replica has stopped.
+    pub standing: Mutex<Standing>,
+    /// Whether it has yet to catch up, though it holds some record and all that its peers have shown.
+    pub has_nothing_to_copy: AtomicBool,
+    /// A bit for each peer that has said that it holds just the same.
+    pub level_peers: AtomicU8,
     /// What it held when it was first asked whether that is saved.
     first_held: OnceLock<regraft_store::protocol::Vector>,
     /// What a reader of the replica has met, for the driver to stop at.
@@ -92,6 +98,9 @@ impl GroupHandle {
             opened: Instant::now(),
             is_confirmed: AtomicBool::new(occasion == Occasion::Founding),
             was_empty: AtomicBool::new(false),
+            standing: Mutex::new(Standing::Restarted),
+            has_nothing_to_copy: AtomicBool::new(false),
+            level_peers: AtomicU8::new(0),
             first_held: OnceLock::new(),
             failure: OnceLock::new(),
             inbox: Inbox::new(),
@@ -178,11 +187,23 @@ impl GroupHandle {
         (self.0.occasion != Occasion::Other).then_some(self.0.opened)
     }
 
+    pub(super) fn standing(&self) -> Standing {
+        *self.0.standing.lock()
+    }
+
+    fn is_hindered(&self) -> bool {
+        let stats = self.status().stats;
+        stats.is_held_back || stats.has_lost_saved || stats.lacking_blobs > 0 || self.has_stalled()
+    }
+
     /// Whether a replica that has not caught up has more cause for that than its start.
     pub(super) fn is_known_to_lack(&self) -> bool {
-        let stats = self.status().stats;
-        let is_hindered = stats.is_held_back || stats.has_lost_saved || stats.lacking_blobs > 0;
-        is_hindered || self.has_stalled() || self.0.was_empty.load(SeqCst)
+        self.is_hindered() || self.0.was_empty.load(SeqCst) || self.standing() == Standing::New
+    }
+
+    /// Whether only its peers keep it from catching up, and they could copy its log.
+    pub(super) fn may_volunteer(&self) -> bool {
+        self.0.has_nothing_to_copy.load(SeqCst) && !self.is_hindered()
     }
 
     /// Gives its driver a turn.

@@ -2,11 +2,13 @@
 
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_control::Kind;
 use regraft_runtime::collections::HashSet;
-use regraft_store::Stop;
+use regraft_store::{Seat, Stop};
+use tokio::time::timeout;
 
 use super::plan::Goal;
 use super::slots::{Slot, Source};
@@ -14,14 +16,35 @@ use super::{DataFolder, GroupHandle, Host, holding, stall};
 use crate::protocol::Call;
 use crate::{Client, GroupStatus, NodeStatus, Reading};
 
+/// How long a status waits for the look at control's log, which comes after any write that is under way.
+const CONTROL_LOG_PATIENCE: Duration = Duration::from_secs(1);
+
 impl Host {
-    /// The node's figures now. A replica whose log is gone is not ready, and is opened again.
+    /// [`Host::status`], after a look at control's log too.
+    pub(crate) async fn inspect(&self) -> NodeStatus {
+        let mut fault = None;
+        if let Some(controller) = self.controller() {
+            fault = match timeout(CONTROL_LOG_PATIENCE, controller.inspect()).await {
+                Ok(outcome) => outcome
+                    .err()
+                    .map(|it| format!("control's log is not on its disk: {it}")),
+                Err(_) => Some("its disk has yet to show control's log".into()),
+            };
+        }
+        let mut status = self.status();
+        status.control.log_fault = fault;
+        status
+    }
+
+    /// The node's figures now. A replica whose log is gone is not ready, and is opened again. One of a hidden job is
+    /// listed only while it is not ready.
     pub fn status(&self) -> NodeStatus {
         let mut status = NodeStatus::of_process();
         status.uptime_seconds = self.0.started.elapsed().as_secs_f64();
         status.joined = self.has_joined();
         status.control = self.control_status();
         let slots = self.0.slots.lock();
+        status.unmerged.clone_from(&slots.unmerged);
         let shown = || slots.groups.values().filter(|it| !slots.is_hidden(it));
         status.has_strays = shown().any(Slot::is_stray);
         let is_doubtful = |it: &Slot| it.tenure.may_lack_saved && it.source != Source::Inquiry;
@@ -30,25 +53,23 @@ impl Host {
             .filter_map(Slot::handle)
             .map(|it| it.spec().id)
             .min();
-        // Control counts a hidden replica that it knows to be behind.
-        let is_starting = |it: &Slot| {
-            !it.tenure.is_behind && it.handle().is_some_and(|it| !it.status().is_caught_up())
-        };
-        let is_counted = |it: &Slot| !it.is_stray() && (!slots.is_hidden(it) || is_starting(it));
-        let counted = slots.groups.values().filter(|it| is_counted(it));
-        let open = Vec::from_iter(counted.filter_map(|it| it.handle()).cloned());
-        for (&id, slot) in slots
-            .groups
-            .iter()
-            .filter(|it| it.1.handle().is_none() && is_counted(it.1))
-        {
+        let (mut open, mut resting) = (Vec::new(), Vec::new());
+        for (&id, slot) in slots.groups.iter().filter(|it| !it.1.is_stray()) {
+            let is_hidden = slots.is_hidden(slot);
+            if is_hidden && self.is_past_mending(slot) {
+                continue;
+            }
+            if let Some(handle) = slot.handle() {
+                let lacks_peer = slot.whole_seats != 0
+                    && (slot.whole_seats.count_ones() as usize) < slot.tenure.spec.replicas.len();
+                open.push((handle.clone(), is_hidden, lacks_peer));
+                continue;
+            }
             let stoppage = slot
                 .stoppage()
                 .filter(|it| !it.lacks_memory || it.since.elapsed() >= holding::GRACE);
             match (slot.goal(self.name()), stoppage) {
-                (Goal::Rest, _) => status
-                    .groups
-                    .extend(slot.summary.as_ref().map(|it| it.status(&slot.tenure))),
+                (Goal::Rest, _) => resting.extend(slot.rest.as_ref().map(|it| (**it, is_hidden))),
                 (Goal::Serve(_), Some(it)) => _ = status.stopped.insert(id, it.cause.clone()),
                 (Goal::Serve(_), None) => status.groups.push(GroupStatus::opening(id)),
                 (Goal::Merge | Goal::Remove, _) => {}
@@ -57,8 +78,22 @@ impl Host {
         drop(slots);
         let folder = self.0.data.iter().try_for_each(DataFolder::check);
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
-        for handle in &open {
+        for (rest, is_hidden) in resting {
+            if let Err(cause) = &folder {
+                status.stopped.insert(rest.status.id, cause.to_string());
+            } else {
+                let group = Some(self.inspect_resting(rest));
+                (status.groups).extend(group.filter(|it| !is_hidden || !it.is_caught_up()));
+            }
+        }
+        for (handle, is_hidden, lacks_peer) in open {
             let group = handle.inspect();
+            // A peer that has dropped its copy will never vouch for this one.
+            let has_all =
+                (group.stale || group.stats.awaits_peers) && handle.0.failure.get().is_none();
+            if is_hidden && (group.is_caught_up() || lacks_peer && has_all) {
+                continue;
+            }
             let cause = match (&folder, &libraries) {
                 _ if handle.has_stalled() => stall::CAUSE.into(),
                 (Err(cause), _) => cause.to_string(),
@@ -104,6 +139,19 @@ impl Host {
         status
     }
 
+    /// Whether the replica in `slot` is behind, and has nothing that it could copy now. If its job is hidden, the node is
+    /// then ready without it, and it is for control to say whether the group can be helped.
+    fn is_past_mending(&self, slot: &Slot) -> bool {
+        let can_copy = |group: &GroupHandle| {
+            let (spec, stats) = (&slot.tenure.spec, group.status().stats);
+            let absent = self.client().absent(spec);
+            let is_whole = |seat: Seat| slot.whole_seats & 1 << seat.0 != 0;
+            !(stats.awaits_peers || stats.is_held_back)
+                && (spec.seats()).any(|(seat, node)| is_whole(seat) && !absent.contains(node))
+        };
+        slot.tenure.is_behind && !slot.handle().is_some_and(can_copy)
+    }
+
     pub(super) fn disk_fault(&self, holds_any: bool) -> Option<String> {
         let stores = self.stores();
         let data = self.0.data.as_ref().filter(|_| stores || holds_any)?;
@@ -113,8 +161,17 @@ impl Host {
     /// See [`Client::try_links`].
     pub(super) async fn try_links(&self) {
         let client = self.client().with_patience(Client::LINK_PATIENCE);
-        let replicas = |group: &GroupHandle| group.spec().replicas.clone();
-        let peers: HashSet<_> = self.0.slots.lock().open().flat_map(replicas).collect();
+        let serves = |it: &&Slot| it.handle().is_some() || it.rest.is_some();
+        let replicas = |it: &Slot| it.tenure.spec.replicas.clone();
+        let peers = HashSet::from_iter(
+            self.0
+                .slots
+                .lock()
+                .groups
+                .values()
+                .filter(serves)
+                .flat_map(replicas),
+        );
         join_all(peers.iter().map(|peer| client.call(peer, Call::Ping))).await;
     }
 

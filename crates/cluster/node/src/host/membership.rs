@@ -33,6 +33,7 @@ pub(crate) use self::founding::Consent;
 pub use self::import::{Import, JobIds};
 use self::record::Keeper;
 pub(super) use self::record::cluster_of;
+pub(crate) use self::record::keeping_home;
 pub use self::record::{check_member_file, sample_member_files};
 use super::Host;
 use crate::Member;
@@ -66,6 +67,8 @@ pub(super) struct Membership {
     /// The nodes that have said that they were refused, each with how often it had joined by then.
     refused: Mutex<BTreeMap<crate::NodeName, Option<u64>>>,
     is_full: AtomicBool,
+    /// As in its last orders.
+    shortages: Mutex<BTreeMap<regraft_control::JobKey, u64>>,
     wants_whole_orders: Notify,
     is_leaving: Notify,
 }
@@ -83,6 +86,7 @@ impl Membership {
             may_take_log: AtomicBool::new(false),
             refused: Mutex::default(),
             is_full: AtomicBool::new(false),
+            shortages: Mutex::default(),
             wants_whole_orders: Notify::new(),
             is_leaving: Notify::new(),
         }
@@ -156,6 +160,11 @@ impl Host {
         self.0.membership.reporter.lock().clone()
     }
 
+    /// See [`Assignment::shortages`](regraft_control::Assignment::shortages).
+    pub(super) fn shortages(&self) -> BTreeMap<regraft_control::JobKey, u64> {
+        self.0.membership.shortages.lock().clone()
+    }
+
     /// Has the next orders be whole, and [confirmed](regraft_controller::Recency) after this call.
     pub fn confirm_seats(&self) {
         self.0.membership.wants_whole_orders.notify_one();
@@ -169,7 +178,7 @@ impl Host {
         self.controller()?.glance(look)
     }
 
-    fn controller(&self) -> Option<Arc<Controller>> {
+    pub(super) fn controller(&self) -> Option<Arc<Controller>> {
         self.0.membership.controller.borrow().clone()
     }
 

@@ -26,21 +26,27 @@ const PATIENCE: Duration = Duration::from_secs(30);
 impl Host {
     /// Returns `true` once the group has saved all of this node's log, or `false` if that is no longer wanted.
     pub(super) async fn merge(&self, id: GroupId) -> bool {
-        let (mut log, mut pause, mut has_warned) = (None, PAUSES.0, false);
+        let (mut log, mut pause, mut is_merged) = (None, PAUSES.0, false);
         while let Some(tenure) = self.merging(id) {
             let turn = self.0.merging_turns.acquire().await;
             match self.offer(&mut log, &tenure).await {
-                Ok(true) => return true,
-                Err(cause) if !std::mem::replace(&mut has_warned, true) => {
-                    tracing::warn!(group = %id, %cause, "cannot merge the log of a seat that has moved");
+                Ok(true) => {
+                    is_merged = true;
+                    break;
                 }
-                _ => {}
+                Ok(false) => _ = self.0.slots.lock().unmerged.remove(&id),
+                Err(cause) => {
+                    if (self.0.slots.lock().unmerged.insert(id, cause.to_string())).is_none() {
+                        tracing::warn!(group = %id, %cause, "cannot merge the log of a seat that has moved");
+                    }
+                }
             }
             drop(turn);
             sleep(pause).await;
             pause = PAUSES.1.min(2 * pause);
         }
-        false
+        self.0.slots.lock().unmerged.remove(&id);
+        is_merged
     }
 
     fn merging(&self, id: GroupId) -> Option<Arc<Tenure>> {
@@ -93,7 +99,10 @@ impl Host {
     fn any_holder(&self, tenure: &Tenure) -> NodeName {
         let absent = self.client().absent(&tenure.spec);
         // A link that is down stays so until it is tried.
-        let weight = |node: &NodeName| if absent.contains(node) { 1 } else { 20 };
+        let weight = |node: &NodeName| match absent.contains(node) || node == self.name() {
+            true => 1,
+            false => 20,
+        };
         let node = tenure.spec.replicas.choose_weighted(&mut rng(), weight);
         node.expect("only an abandoned group has no seat").clone()
     }

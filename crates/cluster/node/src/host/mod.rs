@@ -15,8 +15,10 @@ mod deleted;
 mod driver;
 mod full;
 mod group;
+mod head_start;
 mod health;
 mod holding;
+mod imported;
 mod inbox;
 pub(crate) mod membership;
 mod merging;
@@ -27,6 +29,7 @@ mod plug;
 mod pool;
 mod reconciler;
 mod reporting;
+mod resting;
 pub(crate) mod room;
 mod running;
 mod scrub;
@@ -88,6 +91,7 @@ struct Shared {
     has_reports: Notify,
     has_inquiries: Notify,
     has_unmentioned: Notify,
+    has_new_tenures: Notify,
     plug: Mutex<Plug>,
     pool: Pool,
     assistants: Assistants,
@@ -145,6 +149,7 @@ impl Host {
             has_reports: Notify::new(),
             has_inquiries: Notify::new(),
             has_unmentioned: Notify::new(),
+            has_new_tenures: Notify::new(),
             plug: Mutex::default(),
             pool: Pool::new(),
             assistants: Assistants::new(),

@@ -2,25 +2,16 @@
 
 use std::sync::Arc;
 
-use regraft_control::{Duty, Holding, Kind, NewGroup, Purpose, Seated, Seating, Stage};
+use regraft_control::{Duty, Kind, NewGroup, Purpose, Seated, Seating, Stage};
 use regraft_controller::Orders;
 use regraft_store::planted::Bug;
 
-use super::slots::{HeadStart, Slot, Slots, Source};
+use super::Host;
+use super::head_start::HeadStart;
+use super::imported::is_imported;
+use super::resting::Rest;
+use super::slots::{Slot, Slots, Source};
 use super::tenure::Tenure;
-use super::{GroupHandle, Host};
-
-/// What a post allows its holder if that is older, and so can have had no earlier start in it.
-fn head_start(holding: &Holding) -> Option<HeadStart> {
-    let Duty::Serve(seat) = holding.duty else {
-        return None;
-    };
-    match holding.seats.get(seat.index())? {
-        holder if holder.succeeds => Some(HeadStart::Successor(holding.survivors.clone())),
-        holder if holder.generation > 0 || holder.behind_since_ms.is_some() => None,
-        _ => Some(HeadStart::Founder),
-    }
-}
 
 impl Host {
     /// Opens the replicas in its data folder. It is called once: when control has recognised the folder,
@@ -37,6 +28,7 @@ impl Host {
         ids.iter().for_each(|&id| self.reconcile(slots, id));
         self.spawn(self.clone().inquire());
         self.spawn(self.clone().offer_unmentioned());
+        self.spawn(self.clone().keep_imported());
         self.spawn(self.clone().scrub());
         self.spawn(self.clone().purge_for_room());
         self.spawn(self.clone().read_resting(ids));
@@ -54,11 +46,12 @@ impl Host {
         for file in stored.into_iter().flatten() {
             let id = file.tenure.spec.id;
             let slot = Slot {
-                summary: file
+                rest: file
                     .summary
                     // A bare group is retired only while it is hidden, so it may have grown since.
                     .filter(|_| file.tenure.kind != Kind::Bare)
-                    .filter(|it| self.libraries().keep_for(id, &it.library)),
+                    .filter(|it| self.libraries().keep_for(id, &it.library))
+                    .map(|it| Rest::unseen(&it, &file.tenure)),
                 ..Slot::new(file.tenure, Source::Disk)
             };
             slots.groups.insert(id, slot);
@@ -75,7 +68,7 @@ impl Host {
                 tracing::error!(group = %id, "control has seated a group on an unknown node");
                 continue;
             };
-            let head_start = head_start(holding).filter(|_| is_older);
+            let head_start = HeadStart::ordered(holding).filter(|_| is_older);
             let source = Source::Orders(holding.left);
             let slots = &mut *self.0.slots.lock();
             slots.unmentioned.remove(&id);
@@ -83,7 +76,17 @@ impl Host {
             if holding.duty != Duty::Discard && slots.deleted.remove(&id) {
                 slots.groups.entry(id).and_modify(|it| it.is_purged = false);
             }
+            if !is_older && !slots.groups.contains_key(&id) && holding.kind != Kind::Bare {
+                slots.forfeits.push(id);
+                self.0.has_reports.notify_one();
+            }
             self.take_tenure(slots, tenure, source, head_start);
+            if let (Duty::Serve(seat), Some(slot)) = (holding.duty, slots.groups.get_mut(&id)) {
+                slot.owes_word = holding.seats[seat.index()].has_restarted();
+                let seats = (0..).zip(&holding.seats);
+                let whole = seats.filter(|it| it.1.behind_since_ms.is_none());
+                slot.whole_seats = whole.map(|it| 1 << it.0).sum();
+            }
         }
         if orders.is_whole {
             let slots = &mut *self.0.slots.lock();
@@ -108,6 +111,11 @@ impl Host {
                 deleted.push(id);
             }
             deleted.into_iter().for_each(|id| self.reconcile(slots, id));
+        }
+        let has_imported =
+            || (assignment.groups.values()).any(|it| is_imported(it.job, &it.job_id));
+        if assignment.jobs.is_some() || has_imported() {
+            self.0.has_new_tenures.notify_one();
         }
         if !is_older {
             self.0.has_inquiries.notify_one();
@@ -139,24 +147,13 @@ impl Host {
             .entry(id)
             .or_insert_with(|| Slot::new(tenure.clone(), source));
         if held != tenure.post_of(self.name()) {
-            // A recovery raises every generation, and moves nothing.
-            let stays = |it: &&GroupHandle| {
-                Some(it.seat()) == tenure.spec.seat_of(self.name())
-                    && it.status().is_caught_up()
-                    && !tenure.is_behind
-            };
-            let its_own = slot
-                .handle()
-                .filter(stays)
-                .map(|_| HeadStart::Successor(Vec::new()));
+            let post = tenure.post_of(self.name());
+            let its_own = post.and_then(|it| slot.own_head_start(it, tenure.is_behind));
             (slot.head_start, slot.lacking_since) = (head_start.or(its_own), None);
         } else if let Some(group) = slot.handle() {
             group.set_tenure(tenure.clone());
         }
-        let may_rest = tenure.stage == Stage::Retired
-            && !tenure.is_behind
-            && tenure.has_seats_of(&slot.tenure);
-        slot.summary.take_if(|_| !may_rest);
+        slot.rest.take_if(|_| !tenure.allows_rest(&slot.tenure));
         (slot.tenure, slot.source) = (tenure, source);
         self.reconcile(slots, id);
     }

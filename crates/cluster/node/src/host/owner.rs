@@ -8,18 +8,20 @@ use std::io;
 use crate::{Cluster, NodeName};
 
 /// Earlier releases refuse any later format. In format 1 the line stands once, before format 3 the
-/// catalogue's log does not name its cluster, and before format 5 there is no control.
-const FORMAT: u32 = 5;
+/// catalogue's log does not name its cluster, and before format 5 there is no control. From format 6,
+/// control's log may have entries and snapshots of their second version.
+const FORMAT: u32 = 6;
+const FIRST_WITH_CONTROL: u32 = 5;
 
 /// What the file of the node `name` holds.
 pub(super) fn contents(name: &NodeName, cluster: &Cluster) -> String {
     line(name, cluster, FORMAT).repeat(2)
 }
 
-/// Whether `file` is what an earlier release has written for the node `name`.
+/// Whether `file` is what a release without control has written for the node `name`.
 pub(super) fn is_earlier(file: &[u8], name: &NodeName, cluster: &Cluster) -> bool {
     let written = |format| line(name, cluster, format).repeat(if format == 1 { 1 } else { 2 });
-    (1..FORMAT).any(|format| file == written(format).as_bytes())
+    (1..FIRST_WITH_CONTROL).any(|format| file == written(format).as_bytes())
 }
 
 /// Fails if `file` says that its folder is another node's, or a later release's. `author` gives the

@@ -1,7 +1,10 @@
 //! Takes the steps that the [plan](super::plan) calls for. Whatever changes a slot ends by coming here.
 
+mod removal;
+
 use regraft_store::GroupId;
 
+use self::removal::Warrant;
 use super::Host;
 use super::plan::{Goal, Step, next_step};
 use super::running::Urgency;
@@ -45,10 +48,10 @@ impl Host {
                 };
                 host.edit_slot(id, |slot| slot.state = state);
             }),
-            Step::Remove => self.pool().run_in_background(move || {
-                host.0.data.iter().for_each(|data| data.remove(id));
-                host.edit_slot(id, |slot| (slot.state, slot.saved) = (State::Removed, None));
-            }),
+            Step::Remove => {
+                let warrant = Warrant::of(slot, goal);
+                (self.pool()).run_in_background(move || host.remove_log(id, warrant))
+            }
             Step::Forget => {
                 if let (Source::Orders(left), false) = (slot.source, slot.is_purged) {
                     slots.releases.push((id, left));
@@ -65,11 +68,14 @@ impl Host {
         self.reconcile(slots, id);
     }
 
-    /// Opens the log of `id` if it has rested since the start, and tells whether it has.
+    /// Opens the log of `id` if it rests, and tells whether it did.
     pub(super) fn end_rest(&self, id: GroupId, urgency: Urgency) -> bool {
-        let slots = &mut *self.0.slots.lock();
-        let summary = slots.groups.get_mut(&id).and_then(|it| it.summary.take());
+        self.end_rest_in(&mut self.0.slots.lock(), id, urgency)
+    }
+
+    pub(super) fn end_rest_in(&self, slots: &mut Slots, id: GroupId, urgency: Urgency) -> bool {
+        let rest = slots.groups.get_mut(&id).and_then(|it| it.rest.take());
         self.reconcile_with(slots, id, Some(urgency));
-        summary.is_some()
+        rest.is_some()
     }
 }

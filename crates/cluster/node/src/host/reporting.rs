@@ -21,33 +21,58 @@ const MOST_AT_ONCE: usize = 1_000;
 /// A replica that lacks records for less than this is not worth a decision.
 const LACK_PATIENCE: Duration = Duration::from_secs(10);
 
+/// What control is told of a replica.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Word {
+    /// It holds all that is saved.
+    Whole,
+    Behind,
+    /// It is behind for want of peers that have caught up, and [volunteers](Command::Volunteer) its log.
+    Waiting,
+}
+
 impl Slot {
-    /// Whether the replica holds all that is saved, if that is known.
+    /// How the replica stands, if that is known.
     ///
     /// One that has only restarted is not called behind. After a blackout that would be all of them, and
-    /// control would have none left to give the dead holders' seats away by, or to found a successor on.
-    fn is_whole(&self) -> Option<bool> {
+    /// control would have none left to give the dead holders' seats away by.
+    fn word(&self) -> Option<Word> {
         match &self.state {
             // Control takes it for word that a successor has all of this log, too.
             State::Open(group) if group.status().is_caught_up() => {
-                (!self.tenure.may_lack_saved || group.has_been_settled()).then_some(true)
+                (!self.tenure.may_lack_saved || group.has_been_settled()).then_some(Word::Whole)
             }
-            State::Open(group) if group.is_known_to_lack() => Some(false),
-            State::Stopped(_) => Some(false),
+            State::Open(group) if self.tenure.is_behind || group.is_known_to_lack() => {
+                Some(match group.may_volunteer() {
+                    true => Word::Waiting,
+                    false => Word::Behind,
+                })
+            }
+            State::Stopped(_) => Some(Word::Behind),
+            State::Closed if self.rest.is_some() && self.bookmark.is_some() => Some(Word::Whole),
             _ => None,
         }
     }
 
     /// What control has yet to be told of it.
-    fn news(&mut self) -> Option<bool> {
-        let is_whole = self
-            .is_whole()
+    fn news(&mut self) -> Option<Word> {
+        let word = self
+            .word()
             .filter(|_| matches!(self.source, Source::Orders(_)))?;
-        self.lacking_since = (!is_whole).then(|| self.lacking_since.unwrap_or_else(Instant::now));
-        let is_sure = self
-            .lacking_since
-            .is_none_or(|it| it.elapsed() >= LACK_PATIENCE);
-        (is_sure && self.tenure.is_behind == is_whole).then_some(is_whole)
+        self.lacking_since =
+            (word != Word::Whole).then(|| self.lacking_since.unwrap_or_else(Instant::now));
+        if (self.lacking_since).is_some_and(|it| it.elapsed() < LACK_PATIENCE) {
+            return None;
+        }
+        match word {
+            Word::Whole => (self.tenure.is_behind || self.owes_word).then_some(word),
+            Word::Behind => (!self.tenure.is_behind).then_some(word),
+            // The orders do not show it, and the holders that serve may go at any time.
+            Word::Waiting => {
+                self.lacking_since = Some(Instant::now());
+                Some(word)
+            }
+        }
     }
 }
 
@@ -55,7 +80,7 @@ impl Host {
     /// Tells control which replicas have caught up or fallen behind, and which logs are gone. A report
     /// is repeated until the orders show it.
     pub(super) async fn report(self) {
-        let mut told: Vec<(GroupId, Post, bool)> = Vec::new();
+        let mut told: Vec<(GroupId, Post, Word)> = Vec::new();
         loop {
             if timeout(LOOK_GAP, self.0.has_reports.notified())
                 .await
@@ -67,26 +92,31 @@ impl Host {
             let Some(reporter) = self.reporter() else {
                 continue;
             };
-            let mut commands = Vec::new();
+            let forfeits = self.0.slots.lock().forfeits.clone();
+            let forfeit = |&id| Command::Forfeit(id, reporter.node());
+            let mut commands = Vec::from_iter(forfeits.iter().map(forfeit));
             {
                 let (slots, earlier) = (&mut *self.0.slots.lock(), std::mem::take(&mut told));
                 for (&id, slot) in &mut slots.groups {
-                    if let Some((is_whole, post)) =
-                        slot.news().zip(slot.tenure.post_of(self.name()))
-                    {
-                        told.push((id, post, is_whole));
+                    if let Some((word, post)) = slot.news().zip(slot.tenure.post_of(self.name())) {
+                        told.push((id, post, word));
                     }
                 }
                 told.sort_unstable();
                 let news = told.iter().filter(|it| earlier.binary_search(it).is_err());
-                commands.extend(
-                    news.map(|&(id, post, is_whole)| reporter.report(id, post.0, post.1, is_whole)),
-                );
+                commands.extend(news.map(|&(id, (seat, generation), word)| match word {
+                    Word::Waiting => reporter.volunteer(id, seat, generation),
+                    _ => reporter.report(id, seat, generation, word == Word::Whole),
+                }));
                 let release = |(id, left)| Command::Release(id, reporter.node(), left);
                 commands.extend(slots.releases.drain(..).map(release));
             }
+            let mut is_told = true;
             for commands in commands.chunks(MOST_AT_ONCE) {
-                let _or_overtaken = self.client().control().propose(commands.into()).await;
+                is_told &= (self.client().control().propose(commands.into()).await).is_ok();
+            }
+            if is_told {
+                self.0.slots.lock().forfeits.drain(..forfeits.len());
             }
         }
     }

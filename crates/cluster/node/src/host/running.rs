@@ -9,13 +9,16 @@ use regraft_runtime::random::random;
 use regraft_runtime::thread::catch_panic;
 use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
-use regraft_store::{Allowance, Config, Limits, Machines, Replica, Request, StartId, Stop, Token};
+use regraft_store::{
+    Allowance, Bookmark, Config, Limits, Machines, Replica, Request, StartId, Stop, Token,
+};
 
 use super::data::{SeatsFile, no_room};
 use super::driver::{Driver, Pause};
 use super::group::Occasion;
+use super::head_start::HeadStart;
 use super::plan::Post;
-use super::slots::{HeadStart, Slot, State, Stoppage};
+use super::slots::{Slot, State, Stoppage};
 use super::tenure::Tenure;
 use super::{GroupHandle, Host};
 
@@ -41,6 +44,7 @@ pub(super) struct Opening {
     head_start: Option<HeadStart>,
     /// What an earlier one in this process knew to be saved and the size of that log, if there was one.
     saved: Option<(Vector, u64)>,
+    bookmark: Option<Arc<Bookmark>>,
 }
 
 impl Host {
@@ -54,7 +58,10 @@ impl Host {
         let opening = Opening {
             head_start: slot.head_start.take(),
             saved: slot.saved.clone(),
+            bookmark: slot.bookmark.clone().filter(|it| it.post() == post),
         };
+        let resumes = opening.bookmark.is_some();
+        let urgency = urgency.or(resumes.then_some(Urgency::InBackground));
         let occasion = match opening.head_start {
             Some(HeadStart::Founder) => Occasion::Founding,
             _ if self.0.data.is_none() => Occasion::Founding,
@@ -81,7 +88,7 @@ impl Host {
                 self.start_in_turn(group.watch(), move || in_background(driver))
             }
         }
-        if !group.is_confirmed() {
+        if !group.is_confirmed() && !resumes {
             self.0.has_inquiries.notify_one();
         }
         group
@@ -98,13 +105,18 @@ impl Host {
         &self,
         group: &GroupHandle,
         tenure: &Arc<Tenure>,
-        Opening { head_start, saved }: Opening,
+        Opening {
+            head_start,
+            saved,
+            bookmark,
+        }: Opening,
     ) -> Result<(Replica, Option<SeatsFile>), Stop> {
         let (id, libraries) = (group.id(), self.0.libraries.clone());
         let (Some(data), Some(network)) = (&self.0.data, self.network()) else {
             return Ok((Replica::in_memory(id, libraries), None));
         };
-        let (folder, stored) = group.stopwatch().time(|| data.folder(tenure))?;
+        let (folder, stored) =
+            (group.stopwatch()).time(|| data.folder(tenure, bookmark.is_some()))?;
         if let Some(slot) = self.0.slots.lock().groups.get_mut(&id) {
             // It would miss what is written from now on.
             slot.reader = Default::default();
@@ -134,7 +146,12 @@ impl Host {
                 ..Limits::default()
             },
         };
-        let mut replica = Replica::open(config, group.stopwatch().watch(folder))?;
+        let disk = group.stopwatch().watch(folder);
+        let mut replica = match &bookmark {
+            Some(bookmark) => Replica::resume(config, disk, bookmark)?,
+            None => Replica::open(config, disk)?,
+        };
+        (self.0.slots.lock().groups.entry(id)).and_modify(|it| it.bookmark = None);
         let stats = replica.stats();
         // Damage to the last frame looks like a torn end, but a node that has kept running tears none.
         let bytes = stats.damaged_bytes + u64::from(saved.is_some()) * stats.dropped_bytes;
@@ -150,6 +167,7 @@ impl Host {
                 replica.request(Token(0), Request::Found(self.founders(tenure)))
             }
             Some(HeadStart::Successor(survivors)) => replica.succeed(&survivors),
+            Some(HeadStart::Own(standing, held)) => replica.carry_on(standing, &held),
             None if group.is_retired() && group.last_use().is_none() => replica.sleep(),
             None => {}
         }
@@ -206,12 +224,17 @@ impl Host {
         };
         let wait = (2 * waited).clamp(FIRST_RETRY, LAST_RETRY);
         let is_replaced = matches!(stop, Some(Stop::Replaced));
+        let bequest = is_replaced.then(|| driver.group()).and_then(|group| {
+            let generations = group.0.replica.lock().as_ref()?.stats().generations;
+            Some(((post.0, generations.of(post.0)), HeadStart::after(group)?))
+        });
         let stoppage = Stoppage {
             post,
             cause: cause.clone(),
             since,
             lacks_memory,
             is_replaced,
+            bequest,
         };
         self.end(driver, |slot| {
             (slot.state, slot.waited) = (State::Stopped(stoppage), wait)
@@ -254,6 +277,10 @@ fn drive(mut driver: Driver) {
     match outcome {
         Ok(Ok(Pause::Idle)) => group.inbox().when_stirred(|| drive_soon(driver)),
         Ok(Ok(Pause::Closed)) => group.host().end(driver, |slot| slot.state = State::Closed),
+        Ok(Ok(Pause::Resting(left))) => {
+            let (rest, bookmark, tenure) = *left;
+            (group.host()).end(driver, |slot| slot.lay_to_rest(rest, bookmark, &tenure));
+        }
         Ok(Err(stop)) => group.host().fail(driver, Some(stop)),
         Err(_) => group.host().fail(driver, None),
     }

@@ -3,12 +3,10 @@
 use std::io;
 use std::time::Duration;
 
-use regraft_runtime::time::Instant;
-use regraft_store::GroupId;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::running::Urgency;
+use super::slots::Slot;
 use super::{GroupHandle, Host};
 
 /// How much is read at a time, and the pause after it: 4 MiB or 500 small logs a second at most.
@@ -18,11 +16,8 @@ const LOG_PAUSE: Duration = Duration::from_millis(2);
 /// After a pass the scrub rests for this many times its pauses, and at least for so long. What the pass
 /// has waited for besides, such as a busy replica or a paused node, earns no rest.
 const REST_FACTOR: u32 = 10;
-const LEAST_REST: Duration = Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
-/// Resting logs are read with this many times as long between them. Their peers then read theirs too.
-const READING_REST_FACTOR: u32 = 10;
-/// No log holds up the next for longer, whatever its peers do.
-const READING_PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const LEAST_REST: Duration =
+    Duration::from_millis(if cfg!(test) { 100 } else { 10_000 });
 
 impl Host {
     /// Removes the libraries that no job has, once every replica has shown which it needs.
@@ -31,32 +26,14 @@ impl Host {
             return Ok(());
         };
         let slots = self.0.slots.lock();
-        let has_shown = |it: &&GroupHandle| it.status().is_caught_up() && !it.may_have_lost_input();
-        let shown = Vec::from_iter(slots.open().filter(has_shown).map(GroupHandle::id));
+        let has_shown = |slot: &Slot| match slot.handle() {
+            Some(it) => it.status().is_caught_up() && !it.may_have_lost_input(),
+            None => slot.bookmark.is_some(),
+        };
+        let shown = slots.groups.iter().filter(|it| has_shown(it.1));
+        let shown = Vec::from_iter(shown.map(|it| *it.0));
         drop(slots);
         data.prune_libraries(|id| !self.0.slots.lock().groups.contains_key(&id), &shown)
-    }
-
-    /// Opens the logs among `groups` that have rested since the start, one by one. Damage that they have come by
-    /// is then found, and they are ready before their peers restart too.
-    pub(super) async fn read_resting(self, groups: Vec<GroupId>) {
-        sleep(3 * LEAST_REST).await;
-        for id in groups {
-            let began = Instant::now();
-            if self.end_rest(id, Urgency::InBackground)
-                && let Ok(group) = self.group(id)
-            {
-                let mut status = group.watch();
-                let _or_stopped = timeout(
-                    READING_PATIENCE,
-                    status.wait_for(|it| it.stats.disk_bytes > 0),
-                )
-                .await
-                .is_ok();
-                // A node that was paused meanwhile earns no more rest than a slow log.
-                sleep(READING_REST_FACTOR * began.elapsed().min(READING_PATIENCE)).await;
-            }
-        }
     }
 
     pub(super) async fn scrub(self) {
@@ -74,24 +51,34 @@ impl Host {
                     tracing::warn!(%cause, "cannot remove unused rule libraries");
                 }
             });
-            let groups: Vec<GroupHandle> = self.0.slots.lock().open().cloned().collect();
-            for group in groups {
-                // What is written meanwhile waits for the next pass, or a busy log would hold up all.
-                let slices = group.status().stats.disk_bytes / SLICE_BYTES + 1;
-                for _ in 0..slices {
-                    let (group, (done, more)) = (group.clone(), oneshot::channel());
-                    self.pool()
-                        .run_in_background(move || _ = done.send(group.scrub(SLICE_BYTES)));
-                    if !more.await.unwrap_or(false) {
-                        break;
-                    }
-                    sleep(SLICE_PAUSE).await;
-                    pauses += SLICE_PAUSE;
-                }
+            let groups = Vec::from_iter(self.0.slots.lock().groups.keys().copied());
+            for id in groups {
+                let slices = match self.group(id) {
+                    Ok(group) => self.scrub_open(group).await,
+                    Err(_) => self.check_resting(id, SLICE_BYTES, SLICE_PAUSE).await,
+                };
+                self.prompt_lagging(id);
                 sleep(LOG_PAUSE).await;
-                pauses += LOG_PAUSE;
+                pauses += SLICE_PAUSE * slices + LOG_PAUSE;
             }
             rest = LEAST_REST.max(REST_FACTOR * pauses);
         }
+    }
+
+    /// Returns how many pauses it has made.
+    async fn scrub_open(&self, group: GroupHandle) -> u32 {
+        // What is written meanwhile waits for the next pass, or a busy log would hold up all.
+        let (slices, mut pauses) = (group.status().stats.disk_bytes / SLICE_BYTES + 1, 0);
+        for _ in 0..slices {
+            let (group, (done, more)) = (group.clone(), oneshot::channel());
+            self.pool()
+                .run_in_background(move || _ = done.send(group.scrub(SLICE_BYTES)));
+            if !more.await.unwrap_or(false) {
+                break;
+            }
+            sleep(SLICE_PAUSE).await;
+            pauses += 1;
+        }
+        pauses
     }
 }

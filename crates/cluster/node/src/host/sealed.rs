@@ -21,7 +21,7 @@ use super::tenure::Tenure;
 use crate::Error;
 
 /// The replica that only reads a group's log, once that has been asked for.
-pub(super) type Reader = Arc<Mutex<Option<Replica>>>;
+pub(super) type Reader = Arc<Mutex<Option<Box<Replica>>>>;
 
 impl Host {
     /// Lists the stored groups, and opens none until [`Host::open_stored`].
@@ -56,7 +56,7 @@ impl Host {
         let read = move || {
             let mut reader = reader.lock();
             if reader.is_none() {
-                *reader = host.open_reader(&tenure);
+                *reader = host.open_reader(&tenure).map(Box::new);
             }
             let replica = reader.as_mut()?;
             replica.request(Token(0), request);

@@ -12,12 +12,12 @@ use regraft_store::Wire;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
+use super::Host;
 use super::data::DataFolder;
 use super::inbox::Input;
 use super::membership::{Membership, Startup};
 use super::running::Urgency;
 use super::slots::Slots;
-use super::{GroupHandle, Host};
 use crate::client::Connections;
 use crate::cluster::Role;
 use crate::metrics::Pages;
@@ -166,16 +166,18 @@ impl Host {
         self.spawn(async move {
             loop {
                 link.returns().await;
-                // The others would have it read all of its old logs at once.
-                let has_word = |it: &&GroupHandle| {
-                    !it.is_retired()
-                        || !it.status().is_caught_up()
-                        || it.status().stats.unsaved_bytes > 0
-                };
-                for group in host.0.slots.lock().open().filter(has_word) {
-                    if let Some(seat) = group.spec().seat_of(&peer) {
-                        let _ = group.inbox().push(Input::Nudge(seat));
+                let slots = &mut *host.0.slots.lock();
+                let mut resting = Vec::new();
+                for (&id, slot) in &slots.groups {
+                    let seat = slot.tenure.spec.seat_of(&peer);
+                    match (seat.filter(|&it| slot.has_word_for(it)), slot.handle()) {
+                        (Some(seat), Some(group)) => _ = group.inbox().push(Input::Nudge(seat)),
+                        (Some(_), None) => resting.push(id),
+                        (None, _) => {}
                     }
+                }
+                for id in resting {
+                    host.end_rest_in(slots, id, Urgency::InBackground);
                 }
             }
         });

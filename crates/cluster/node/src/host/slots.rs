@@ -7,11 +7,13 @@ use regraft_control::Stage;
 use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
-use regraft_store::{GroupId, Seat};
+use regraft_store::{Bookmark, GroupId};
 
 use super::GroupHandle;
+use super::head_start::HeadStart;
 use super::plan::{Goal, Phase, Post};
-use super::tenure::{Summary, Tenure};
+use super::resting::Rest;
+use super::tenure::Tenure;
 use crate::NodeName;
 
 #[derive(Default)]
@@ -24,6 +26,10 @@ pub(super) struct Slots {
     pub unmentioned: std::collections::BTreeSet<GroupId>,
     /// Those whose logs are gone, each with the number for its release, until control has been told.
     pub releases: Vec<(GroupId, u64)>,
+    /// Those of its first orders that it has no log of, until control has been told.
+    pub forfeits: Vec<GroupId>,
+    /// See [`NodeStatus::unmerged`](crate::NodeStatus::unmerged).
+    pub unmerged: std::collections::BTreeMap<GroupId, String>,
     /// The peers whose return is being watched for.
     pub watched: HashSet<NodeName>,
     /// Whether no log may be written.
@@ -47,14 +53,6 @@ pub(super) enum Source {
     Inquiry,
 }
 
-/// What spares a replica the usual catching up. Either needs a post that is younger than the node's start.
-#[derive(Clone)]
-pub(super) enum HeadStart {
-    Founder,
-    /// With the survivors.
-    Successor(Vec<Seat>),
-}
-
 /// A [`Phase`], with what belongs to it.
 pub(super) enum State {
     Closed,
@@ -72,6 +70,8 @@ pub(super) struct Stoppage {
     pub lacks_memory: bool,
     /// Whether its seat has a later holder.
     pub is_replaced: bool,
+    /// The post that it has heard of then, and what it leaves to this node if that is the holder.
+    pub bequest: Option<(Post, HeadStart)>,
 }
 
 pub(super) struct Slot {
@@ -80,7 +80,11 @@ pub(super) struct Slot {
     pub state: State,
     pub is_purged: bool,
     /// Present for as long as the log need not be opened.
-    pub summary: Option<Summary>,
+    pub rest: Option<Box<Rest>>,
+    /// Left by a replica that has closed for want of use, until the next is open.
+    pub bookmark: Option<Arc<Bookmark>>,
+    /// A bit for each seat that control takes to be caught up.
+    pub whole_seats: u8,
     /// It serves files while the log cannot be written.
     pub reader: super::sealed::Reader,
     /// For the first replica in its post.
@@ -91,6 +95,8 @@ pub(super) struct Slot {
     pub waited: Duration,
     /// Since when it has been seen to lack saved records.
     pub lacking_since: Option<Instant>,
+    /// Whether control waits to hear that it has [caught up again](regraft_control::Holder::has_restarted).
+    pub owes_word: bool,
 }
 
 impl Slot {
@@ -100,19 +106,22 @@ impl Slot {
             source,
             state: State::Closed,
             is_purged: false,
-            summary: None,
+            rest: None,
+            bookmark: None,
+            whole_seats: 0,
             reader: Default::default(),
             head_start: None,
             saved: None,
             waited: Duration::ZERO,
             lacking_since: None,
+            owes_word: false,
         }
     }
 
     pub fn goal(&self, own: &NodeName) -> Goal {
         match self.tenure.post_of(own) {
             _ if self.is_purged || self.tenure.stage == Stage::Abandoned => Goal::Remove,
-            Some(_) if self.summary.is_some() => Goal::Rest,
+            Some(_) if self.rest.is_some() => Goal::Rest,
             Some(post) => Goal::Serve(post),
             None => Goal::Merge,
         }

@@ -28,6 +28,9 @@ pub(super) struct Tenure {
     pub is_behind: bool,
     /// See [`Seating::may_lack_saved`].
     pub may_lack_saved: bool,
+    /// Whether this node is to give its log up, even if it has a seat. Only orders tell.
+    #[serde(skip)]
+    pub is_dropped: bool,
 }
 
 /// Where a seat's node is.
@@ -93,6 +96,7 @@ impl Tenure {
             stage: seating.stage,
             is_behind: false,
             may_lack_saved: seating.may_lack_saved,
+            is_dropped: false,
         })
     }
 
@@ -128,6 +132,7 @@ impl Tenure {
         };
         Some(Self {
             is_behind,
+            is_dropped: holding.duty == Duty::Merge,
             ..Self::new(holding.job, seating)?
         })
     }
@@ -158,7 +163,7 @@ impl Tenure {
     }
 
     pub fn post_of(&self, node: &NodeName) -> Option<Post> {
-        let seat = self.spec.seat_of(node)?;
+        let seat = self.spec.seat_of(node).filter(|_| !self.is_dropped)?;
         Some((seat, self.generations.of(seat)))
     }
 

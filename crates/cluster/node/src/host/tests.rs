@@ -17,6 +17,7 @@ mod growth;
 mod holding;
 mod identity;
 mod memory;
+mod resting;
 mod upkeep;
 
 /// Starts the only node of a new cluster, with the data in `dir`.

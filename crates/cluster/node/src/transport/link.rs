@@ -334,8 +334,11 @@ impl Link {
     }
 
     async fn converse(&self, session: &Session) -> io::Result<()> {
-        let stream = self.keys.connect(self.connect().await?).await;
-        self.misdialled.fetch_add(stream.is_err().into(), Relaxed);
+        let socket = self.connect().await?;
+        // Beforehand, since the system of a process that hangs still accepts, and the handshake then never ends.
+        self.misdialled.fetch_add(1, Relaxed);
+        let stream = self.keys.connect(socket).await;
+        self.misdialled.fetch_sub(stream.is_ok().into(), Relaxed);
         let (source, sink) = tokio::io::split(stream.map_err(naming_another_release)?);
         let _open = self.traffic.opened();
         tokio::select! {

@@ -10,7 +10,9 @@ use super::Log;
 use crate::frame::invalid;
 use crate::message::Entry;
 use crate::vector::Vector;
-use crate::{BlobId, ClusterTag, Disk, Generations, GroupId, Libraries, Request, Response};
+use crate::{
+    Batch, BlobId, ClusterTag, Disk, Generations, GroupId, Libraries, Record, Request, Response,
+};
 
 /// A page of a [`FormerLog`], for [`Request::Adopt`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -104,6 +106,24 @@ impl FormerLog {
             whole,
             library,
         }))
+    }
+
+    /// Whether it holds anything that search has made.
+    pub fn has_diffs(&mut self) -> io::Result<bool> {
+        let has_diffs = |entry: &Entry| {
+            Batch::decode(&entry.batch).map_or(true, |it| it.records.iter().any(Record::is_search))
+        };
+        for &offset in &self.stranded {
+            if has_diffs(&*self.log.entry_at(offset)?) {
+                return Ok(true);
+            }
+        }
+        for entry in self.log.entries() {
+            if has_diffs(&entry?.0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a replica that has `held` these entries needs no more of it.

@@ -9,6 +9,7 @@
 mod catalogue;
 mod damage;
 mod former;
+mod resting;
 mod scrub;
 mod stranded;
 mod title;
@@ -28,6 +29,7 @@ use crate::{Batch, ClusterTag, File, Generations, GroupId, Wire};
 pub use catalogue::CatalogueLog;
 use damage::Correction;
 pub use former::{Adoption, FormerLog};
+pub use resting::check_frames;
 use stranded::Stranded;
 use title::Titles;
 pub use title::{catalogue_owner, first_seat};

@@ -6,6 +6,7 @@
 //! also how a peer learns what to fetch. A replica shows the longest prefix of its own log that a
 //! majority has acknowledged.
 
+mod bookmark;
 mod fetching;
 mod files;
 mod halting;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use regraft_check::{CheckError, PREFETCH_DIFFS};
 use serde::{Deserialize, Serialize};
 
+pub use self::bookmark::Bookmark;
 use crate::disk::is_full;
 use crate::frame::invalid;
 use crate::history::{Fault, History, Mark, Outcome};
@@ -118,6 +120,8 @@ pub struct Stats {
     pub duplicate: u64,
     /// Distinct diffs on this replica, saved or not.
     pub held: u64,
+    /// Records of any kind on this replica, saved or not.
+    pub held_records: u64,
     /// Distinct saved diffs.
     pub saved: u64,
     /// Saved diffs with two or more parents besides the root.
@@ -212,8 +216,12 @@ pub struct Replica {
 impl Replica {
     /// Reads the log on `disk`. The replica answers "unknown" until it has caught up, which begins
     /// with the first [`Replica::sync`].
-    pub fn open(mut config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
+    pub fn open(config: Config, mut disk: Box<dyn Disk>) -> Result<Self, Stop> {
         let log = Log::open(disk.open("log")?, config.group, config.cluster)?;
+        Self::begin(config, disk, log)
+    }
+
+    fn begin(mut config: Config, disk: Box<dyn Disk>, log: Log) -> Result<Self, Stop> {
         let history = History::new(config.clone(), disk);
         let logged = log.generations();
         config.is_disk_new |=
@@ -445,6 +453,7 @@ impl Replica {
                 .proposed
                 .saturating_sub(self.history.mark.digest.diffs),
             held: self.history.mark.digest.diffs,
+            held_records: self.history.mark.records,
             saved: self.saved.digest.diffs,
             merged: self.saved.merged,
             rewrites: self.saved.rewrites.into(),

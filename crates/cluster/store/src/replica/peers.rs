@@ -53,6 +53,19 @@ impl Peers {
         }
     }
 
+    /// The number of the last base that it has sent.
+    pub fn base(&self) -> u32 {
+        self.abridging.number
+    }
+
+    /// Goes on after that `base`. A peer that `is_level` has been told all.
+    pub fn resume(&mut self, base: u32, is_level: impl Fn(Seat) -> bool) {
+        self.abridging.number = base;
+        for (seat, peer) in (0..).map(Seat).zip(&mut self.list) {
+            peer.owed.take_if(|_| is_level(seat));
+        }
+    }
+
     pub fn widen(&mut self, size: usize) {
         self.list.resize(size, Peer::default());
     }
@@ -175,12 +188,6 @@ impl Replica {
         }
         self.review_lack();
         Ok(())
-    }
-
-    /// Whether the replica acknowledges, and whether it has caught up.
-    pub(super) fn standing(&self) -> (bool, bool) {
-        let status = self.roster.status();
-        (status.acknowledges, status.caught_up)
     }
 
     /// When the replica stops waiting for its last peer, if it is to.

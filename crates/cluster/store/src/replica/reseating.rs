@@ -9,7 +9,8 @@
 //! ```
 //!
 //! Until it is counted, a moved seat is one of the two disks that a group may lose. So move a seat
-//! only while three others are caught up. With three new disks at once, none of them catches up.
+//! only while three others are caught up. With three new disks at once, none of them catches up
+//! until control makes a successor: only control knows of the former holders, which may have the last copy.
 //!
 //! A group that has lost its majority goes on as its own *successor*, under the same ID. Control raises
 //! every generation at once and names the survivors, and each holder copies from those alone:
@@ -23,7 +24,8 @@
 
 use super::{Replica, Stop};
 use crate::log::Event;
-use crate::{Adoption, Generations, Machines, Refusal, Response, Seat, Token};
+use crate::vector::Vector;
+use crate::{Adoption, Generations, Machines, Refusal, Response, Seat, Standing, Token};
 
 impl Replica {
     /// Says who holds the seats, by any word of control. The replica stops if its own seat has moved.
@@ -43,6 +45,25 @@ impl Replica {
     /// **no earlier start has had this seat in this generation**.
     pub fn succeed(&mut self, survivors: &[Seat]) {
         self.roster.succeed(survivors);
+    }
+
+    /// How far this start has got.
+    pub fn standing(&self) -> Standing {
+        self.roster.standing()
+    }
+
+    /// Lets the replica go on as the last one did, which had this `standing` and had `held` these entries. Call it
+    /// before the first sync, and only if **no other start has had this seat since that one**.
+    pub fn carry_on(&mut self, standing: Standing, held: &Vector) {
+        self.roster.carry_on(standing, held);
+    }
+
+    /// Whether it has yet to catch up, though it holds some entry and all that its peers have shown. A successor
+    /// could begin from it.
+    pub fn has_nothing_to_copy(&self) -> bool {
+        !(self.ready && self.fresh)
+            && self.roster.held().heads().any(|head| head.number > 0)
+            && !self.is_outrun()
     }
 
     pub(super) fn keep_seat(&self) -> Result<(), Stop> {

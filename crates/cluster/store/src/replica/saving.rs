@@ -54,6 +54,12 @@ pub(super) struct Saving {
 }
 
 impl Saving {
+    /// Takes all of a log, with these `entries` in so many `bytes`, for saved.
+    pub fn resume(&mut self, entries: &Vector, bytes: u64) {
+        self.entries.clone_from(entries);
+        (self.entries_log_size, self.saved_log_size) = (bytes, bytes);
+    }
+
     pub fn waiting(&self) -> usize {
         self.waiters.len()
     }
@@ -139,7 +145,8 @@ impl Replica {
         if self.log_generations() {
             self.log.iter_mut().try_for_each(Log::sync)?;
         }
-        let (acknowledges, caught_up) = self.standing();
+        let status = self.roster.status();
+        let (acknowledges, caught_up) = (status.acknowledges, status.caught_up);
         let lacks_root = self.has_lost_root && self.history.mark.input_cost.is_none();
         let caught_up =
             caught_up && !self.has_stranded() && !self.salvage.is_held_back && !lacks_root;

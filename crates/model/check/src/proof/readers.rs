@@ -27,10 +27,13 @@ pub(super) fn check_read_alike(
     if let Some(&name) = misread.first() {
         return Err(ProofError::Misread(name.into()));
     }
-    if ours.drops_idle_qubits()
-        && theirs.drops_idle_qubits()
-        && !ours.busy_qubits().eq(theirs.busy_qubits())
-    {
+    if !(ours.drops_idle_qubits() && theirs.drops_idle_qubits()) {
+        return Ok(());
+    }
+    if let Some(qubit) = ours.first_idle_in_a_branch(theirs) {
+        return Err(ProofError::IdleQubit(qubit));
+    }
+    if !ours.busy_qubits().eq(theirs.busy_qubits()) {
         let (given, used) = (busy_qubits(input), busy_qubits(output));
         // Only a call can make a file without declarations as wide as its input.
         let highest = ours

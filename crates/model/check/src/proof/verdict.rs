@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Circuit, Coupling, Gates};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates, HugeAngles};
 use regraft_diff::root_id;
 use regraft_qasm::{Basis, Frame, KnownZeros, Program};
 use regraft_rules::Library;
@@ -87,7 +87,19 @@ fn lead(
     (proof, coupling, is_early): (&[u8], Option<&Coupling>, bool),
 ) -> Result<(Verified, Result<(), ProofError>), ProofError> {
     let verified = verify_placed(checker, (start, output), proof, coupling)?;
+    if HugeAngles::of(&output.circuit).is_some_and(|it| it.has_a_sum_beyond(&start.circuit)) {
+        return Err(ProofError::RoundedAngle);
+    }
     Ok((verified, check_read_alike(start, output, is_early)))
+}
+
+/// An `error` that names two qubits of a subroutine of `frame`, with those that it is called on instead.
+fn as_called(error: ProofError, frame: &Frame, pairs: Option<&Coupling>) -> ProofError {
+    let (&ProofError::Direction(a, b), Some(pairs)) = (&error, pairs) else {
+        return error;
+    };
+    let call = (frame.called_against(pairs.directions())).find(|it| it[0] == [a, b]);
+    call.map_or(error, |[_, [a, b]]| ProofError::Direction(a, b))
 }
 
 /// Checks one proof.
@@ -125,10 +137,11 @@ fn examine<G: Gates>(
     let coupling = two_way.as_ref().or(coupling);
     let terms = (proof, coupling, is_early);
     let (mut verified, read_alike) = match (&placed, &reduced) {
-        (Some(placed), _) => lead(checker, (&placed.program, output), terms)?,
-        (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms)?,
-        (None, None) => lead(checker, (&input.program, output), terms)?,
-    };
+        (Some(placed), _) => lead(checker, (&placed.program, output), terms),
+        (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms),
+        (None, None) => lead(checker, (&input.program, output), terms),
+    }
+    .map_err(|error| as_called(error, start, coupling))?;
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
     let read_alike = read_alike.and(check_defined(&input.program.frame, &output.frame));
     let flags = [

@@ -112,7 +112,7 @@ pub fn library_of(proof: &[u8]) -> Option<LibraryId> {
 pub fn eras_of(proof: &[u8]) -> &'static [Era] {
     match ProofFile::read(proof).is_ok_and(|it| !it.orders_measurements) {
         true => &[Era::Current, Era::Third, Era::Second, Era::First],
-        false => &[Era::Current, Era::Third, Era::Second],
+        false => &[Era::Current, Era::Fourth, Era::Third, Era::Second],
     }
 }
 

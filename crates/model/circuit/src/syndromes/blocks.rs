@@ -6,6 +6,7 @@
 use super::axes::{Interaction, coupled_axes};
 use super::fused::Fused;
 use super::qubit::{Qubit, couple, couple_by};
+use super::routed::RoutedCode;
 use super::signs::ancillas;
 use super::steps::{Step, each_step};
 use crate::simulate::matrix;
@@ -56,13 +57,13 @@ struct Blocks<'a> {
 }
 
 /// The positions of the gates of the ancillas that the blocks of `circuit` show, in no order. Also the
-/// wires of each swap, if it `follows_swaps` and any of those ancillas may check a parity, as a code's do.
+/// wires of each swap, if it `follows_swaps` and those ancillas show the `sign` of a code.
 ///
 /// A reset is no sign here: in a routed circuit that resets every qubit first, it would hold many swaps.
 pub(super) fn extraction_by_blocks(
     circuit: &impl Gates,
     gates: &GateSet,
-    effects: &Effects,
+    (effects, sign): (&Effects, RoutedCode),
     stretches: Stretches,
     follows_swaps: bool,
 ) -> (Vec<u32>, Vec<[u32; 2]>) {
@@ -86,7 +87,7 @@ pub(super) fn extraction_by_blocks(
     });
     (0..circuit.width()).for_each(|wire| blocks.close(wire));
     let are_ancillas = ancillas(&blocks.qubits);
-    if !(blocks.qubits.iter().zip(&are_ancillas)).any(|(it, &is_one)| is_one && it.may_check) {
+    if follows_swaps && !sign.shows_in(&blocks.qubits, &are_ancillas) {
         blocks.swaps.clear();
     }
     let all = blocks.positions.into_iter().zip(are_ancillas);

@@ -49,7 +49,9 @@ pub(super) struct Qubit {
     pub is_probe: bool,
     /// Whether one of them had more meetings than teleportation needs: two by one axis, or three.
     pub may_check: bool,
-    is_measured: bool,
+    /// How many of them have read out a product of two Pauli operators or more.
+    pub checks: u32,
+    pub measurements: u32,
     pub is_reset: bool,
     /// Whether it has had a gate after a measurement.
     pub is_reused: bool,
@@ -59,7 +61,7 @@ impl Qubit {
     pub fn turn(&mut self, gate: &Matrix) {
         self.axis.turn(gate);
         self.earlier_axis.iter_mut().for_each(|it| it.turn(gate));
-        self.is_reused |= self.is_measured;
+        self.is_reused |= self.measurements > 0;
     }
 
     /// Is coupled or measured by `axis`, and returns whether that is a new one. Only the angles between
@@ -101,7 +103,7 @@ impl Qubit {
         if self.is_clifford() {
             self.meetings.push(meeting);
         }
-        self.is_reused |= self.is_measured;
+        self.is_reused |= self.measurements > 0;
     }
 
     /// Begins a stretch. Returns the meetings of the last, unless it had or controlled a rotation.
@@ -122,9 +124,10 @@ impl Qubit {
                 self.is_sensitive = is_sensitive;
                 self.is_probe = is_sensitive && self.has_one_axis;
                 self.may_check |= meetings.len() > 1 + usize::from(!self.has_one_axis);
+                self.checks += u32::from(self.is_probe && meetings.len() > 1);
                 self.measured.extend(meetings);
             }
-            self.is_measured = true;
+            self.measurements += 1;
         }
         if effect.resets {
             // A compound statement may reset only some of its qubits.

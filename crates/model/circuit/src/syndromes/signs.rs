@@ -57,7 +57,7 @@ impl Qubit {
     }
 
     /// Whether all its meetings are in Clifford stretches that end in a measurement.
-    fn is_wholly_measured(&self) -> bool {
+    pub fn is_wholly_measured(&self) -> bool {
         self.measured.len() == self.interactions as usize
     }
 }

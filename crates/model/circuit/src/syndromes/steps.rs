@@ -110,16 +110,12 @@ pub(super) fn each_position(circuit: &impl Gates, mut visit: impl FnMut(u32, &[G
     }
 }
 
-/// Shows `visit` each of some strictly rising `positions` that has a gate on two wires, and those wires.
-pub(super) fn pairs_at(
-    circuit: &impl Gates,
-    positions: &[u32],
-    mut visit: impl FnMut(u32, [u32; 2]),
-) {
+/// Shows `visit` each of some strictly rising `positions` that has a gate on two wires, and that gate.
+pub(super) fn pairs_at(circuit: &impl Gates, positions: &[u32], mut visit: impl FnMut(u32, &Gate)) {
     let mut positions = positions.iter().peekable();
     each_position(circuit, |at, rest| {
         if positions.next_if_eq(&&at).is_some() && rest[0].arity() == 2 {
-            visit(at, rest[0].wires);
+            visit(at, &rest[0]);
         }
     });
 }

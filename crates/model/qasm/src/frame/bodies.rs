@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use regraft_circuit::{Cost, GateSet, Gates};
 
-use super::Frame;
+use super::{Frame, Unstored};
 use crate::body::begins_a_body;
 use crate::era::Era;
 use crate::nesting::Nesting;
+use crate::pair_finder::Placements;
 use crate::registers::Register;
 use crate::runs::Executions;
 
@@ -19,6 +20,9 @@ pub(crate) struct Bodies {
     /// Whether a result must say that it has none, since it has blocks that would be read as bodies.
     pub are_refused: bool,
     pub executions: Executions,
+    pub placements: Unstored<Placements>,
+    /// Whether they were found in [`Era::Fourth`].
+    pub have_shallow_seals: Unstored<bool>,
 }
 
 impl Frame {
@@ -30,6 +34,7 @@ impl Frame {
     /// The era in which to read its file again, or a result of it, so that the same blocks are bodies.
     pub fn era(&self) -> Era {
         match self.has_bodies() {
+            true if self.bodies.have_shallow_seals.0 => Era::Fourth,
             true => Era::Current,
             false => Era::Third,
         }
@@ -40,6 +45,14 @@ impl Frame {
         let size = |registers: &[Register]| registers.iter().map(|it| it.size).sum::<u32>();
         let first = size(&self.registers) + 1;
         first..first + size(&self.bodies.formals)
+    }
+
+    /// Each pair of [formal wires](Self::formal_wires) that has a gate, with each pair of qubits that a call puts it on.
+    /// Each such wire is also listed as a pair with itself.
+    pub fn placements(&self) -> impl Iterator<Item = [[u32; 2]; 2]> {
+        let first = self.formal_wires().start;
+        let all = self.bodies.placements.0.iter();
+        all.map(move |&[formals, qubits]| [formals.map(|it| first + it), qubits])
     }
 
     /// The two-qubit cost of one run of a `circuit` that has this `cost` in these `gates`, with the gates of its kept

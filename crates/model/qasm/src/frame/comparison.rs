@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::{Frame, Texts};
+use regraft_circuit::Gates;
+use regraft_circuit::fence::statement_at;
+
+use super::{Frame, Program, Texts};
 use crate::alike::{declare_alike, defined_gate};
 use crate::dialect::{Dialect, Preamble};
 use crate::integers::files::compute_alike;
@@ -14,6 +17,19 @@ impl Texts {
     fn agree_with(&self, other: &Texts) -> bool {
         self.statements == other.statements
             && declare_alike(&self.declarations, &other.declarations)
+    }
+}
+
+impl<G: Gates> Program<G> {
+    /// Its kept statements in the standard wording and without spaces, each as often as it has them, sorted.
+    pub fn kept_statements(&self) -> Vec<String> {
+        let (texts, mut all) = (&self.frame.standard_texts().statements, Vec::new());
+        self.circuit.each_gate(|gate| {
+            let text = statement_at(&gate.op).and_then(|it| texts.get(it));
+            all.extend(text.map(|it| it.replace(char::is_whitespace, "")));
+        });
+        all.sort_unstable();
+        all
     }
 }
 

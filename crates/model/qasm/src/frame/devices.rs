@@ -41,6 +41,13 @@ impl Frame {
             .and(&Directions::with_fences(circuit, in_fences))
     }
 
+    /// Each order of two [formal wires](Self::formal_wires) that some call runs against `directions`, with the qubits
+    /// that it runs on there.
+    pub fn called_against(&self, directions: &Directions) -> impl Iterator<Item = [[u32; 2]; 2]> {
+        let both_ways = |pairs: [[u32; 2]; 2]| [pairs, pairs.map(|[a, b]| [b, a])];
+        (self.placements().flat_map(both_ways)).filter(|it| directions.lacks(it[1]))
+    }
+
     /// The qubits of a gate against `directions` that its fences run, and those of its `input` do not.
     pub fn first_new_against(&self, directions: &Directions, input: &Frame) -> Option<[u32; 2]> {
         let new = (self.pairs_in_fences().known).difference(&input.pairs_in_fences().known);

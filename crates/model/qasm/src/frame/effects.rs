@@ -1,12 +1,12 @@
 //! What a file's kept statements do to their qubits, going by the words in their texts.
 
 use regraft_circuit::fence::statement_at;
-use regraft_circuit::{BodyKind, Effect, Effects, GateSet, Gates, Held};
+use regraft_circuit::{BodyKind, Effect, Effects, GateSet, Gates, Held, RoutedCode};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Frame, Program};
 use crate::body::{INDENT, begins_a_body, ends_a_body};
-use crate::fences::is_barrier;
+use crate::conduct::Conduct;
 use crate::words::words;
 
 impl Frame {
@@ -52,6 +52,7 @@ impl Frame {
         resets: impl Fn(&str) -> bool,
         is_subroutine: impl Fn(&str) -> bool,
     ) -> Effects {
+        let conduct = Conduct::of(self);
         let effect = |(statement, text): (usize, &String)| Effect {
             begins: kind_of_body(text),
             ends: ends_a_body(text),
@@ -59,7 +60,7 @@ impl Frame {
             statement,
             measures: words(text).any(&measures),
             resets: words(text).any(&resets),
-            is_barrier: is_barrier(text),
+            is_barrier: conduct.only_orders(text),
             is_compound: has_a_block(text)
                 || has_an_unknown_index(text)
                 || words(text).any(&is_subroutine),
@@ -78,11 +79,13 @@ impl Frame {
 impl<G: Gates> Program<G> {
     /// Its two-qubit gates that extract syndromes, once it has been read into `gates`.
     pub fn syndrome_extraction(&self, gates: &GateSet) -> Held {
-        Held::syndrome_extraction(
-            &self.circuit,
-            gates,
-            &self.frame.effects_with_subroutines(&self.circuit),
-        )
+        self.syndrome_extraction_by(gates, RoutedCode::Regular)
+    }
+
+    /// The same, with this `sign` of a routed code.
+    pub fn syndrome_extraction_by(&self, gates: &GateSet, sign: RoutedCode) -> Held {
+        let effects = self.frame.effects_with_subroutines(&self.circuit);
+        Held::syndrome_extraction(&self.circuit, gates, (&effects, sign))
     }
 
     /// See [`Held::may_be_a_code`].

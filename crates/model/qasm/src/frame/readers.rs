@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Frame;
 use crate::alike::defined_gate;
+use crate::branches::TOP;
 use crate::dialect::{Dialect, Preamble};
 use crate::version::Version;
 use crate::words::words;
@@ -16,6 +17,26 @@ impl Frame {
             Preamble::Shared => true,
             Preamble::Bare | Preamble::BuiltIn => self.version == Version::Three,
         }
+    }
+
+    /// A qubit on which some run of this file has a gate and the same run of its `result` has none, or the other
+    /// way round, since they have it in other [branches](crate::branches).
+    pub fn first_idle_in_a_branch(&self, result: &Frame) -> Option<u32> {
+        let uses = [self, result].map(|it| &it.manner.uses.0);
+        let [ours, theirs] = uses.map(|it| it.whichever_runs());
+        let is_sure = |wire: u32| {
+            (uses.iter().zip([&ours, &theirs]))
+                .all(|(it, gates)| it.actions.contains(&wire) || gates.contains(&(TOP, wire)))
+        };
+        let in_doubt = |wire: u32| match self.formal_wires().contains(&wire) {
+            _ if is_sure(wire) => None,
+            true => (self.placements().filter(|it| it[0] == [wire; 2]))
+                .map(|it| it[1][0])
+                .find(|&it| !is_sure(it)),
+            false => Some(wire),
+        };
+        let differing = ours.symmetric_difference(&theirs);
+        (differing.filter(|it| it.0 != TOP)).find_map(|it| in_doubt(it.1))
     }
 
     /// The gates that kept statements call undefined, and that a reader then takes for others. Inside a

@@ -17,8 +17,10 @@ use crate::kept_gates::KeptGates;
 use crate::lexer::{Cursor, Token, refuse_ambiguous_comments};
 use crate::limits::max_long_angle_bytes;
 use crate::registers::Registers;
+use crate::shallow;
 use crate::template::LowerError;
 use crate::verbatim::bodies::Opening;
+use crate::verbatim::seals::Seals;
 use crate::version::Version;
 
 pub(crate) fn read(
@@ -50,19 +52,22 @@ pub(crate) fn read_packing(
     if let Purpose::Phase(era) | Purpose::Outline(era) = purpose {
         cursor.era = era;
     }
+    if text.starts_with(shallow::MARK) {
+        cursor.era = cursor.era.min(Era::Fourth);
+    }
     let (stated, minor_version) = header(&mut cursor)?;
     let is_marked = text[..cursor.start()].contains(KEEPING_MARK);
     let kept_gates = KeptGates::marked_in(source)?;
     let read_as = |version| {
         let widest = match (version, cursor.era) {
-            (Version::Three, Era::Current) => Opening::All,
+            (Version::Three, Era::Fourth | Era::Current) => Opening::All,
             _ => Opening::None,
         };
         let mut opening = if is_marked { Opening::None } else { widest };
         let mut registers = Registers::default();
         let mut aliasing = Aliasing::WithRenamed;
         let (mut may_be_brakets, mut nameless) = (true, Vec::new());
-        let mut needed_constants = FxHashSet::default();
+        let (mut needed_constants, mut sealed) = (FxHashSet::default(), FxHashSet::default());
         loop {
             let mut cursor = cursor.clone();
             cursor.version = version;
@@ -70,6 +75,7 @@ pub(crate) fn read_packing(
                 Reader::new(source, version, gate_set, tracks_phase, (room, most_listed));
             (reader.registers, reader.aliasing) = (registers, aliasing);
             reader.opened.opening = opening;
+            reader.opened.seals = Seals::new(cursor.era < Era::Current, sealed.clone());
             reader.opened.is_refused = opening == Opening::None && (is_marked || opening < widest);
             reader.integers = Integers::new(may_be_brakets);
             reader.nameless.clone_from(&nameless);
@@ -86,6 +92,8 @@ pub(crate) fn read_packing(
                 reader.registers.has_outgrown_everything() || reader.has_hidden_register;
             if reader.has_wrongly_copied_for_braket() {
                 (registers, may_be_brakets) = (Registers::default(), false);
+            } else if let Some(more) = reader.opened.seals.if_broken() {
+                (registers, sealed) = (Registers::default(), more);
             } else if let Some(narrower) = reader.narrower_opening() {
                 (registers, opening) = (Registers::default(), narrower);
             } else if reader.registers.is_complete || !has_missed_a_register {

@@ -12,6 +12,7 @@ use crate::lexer::Cursor;
 use crate::namespace::Role;
 use crate::registers::{Holds, Register};
 use crate::verbatim::bodies::{Bodies, Opening, Part};
+use crate::verbatim::seals::Seals;
 
 /// Each statement with an unknown index is a fence on a whole register, so bodies can take far more memory than their
 /// text. Fences on at least so many wires may have so many in all.
@@ -24,6 +25,7 @@ const USUAL_GATES: &str = "h x sx rz rx cx cz ecr rxx rzz";
 #[derive(Default)]
 pub(super) struct Opened<'a> {
     pub opening: Opening,
+    pub seals: Seals<'a>,
     /// See [`crate::frame::Bodies::are_refused`].
     pub is_refused: bool,
     /// The parameters of the subroutines that are qubits, in the order of their wires.
@@ -36,11 +38,14 @@ pub(super) struct Opened<'a> {
     wide_wires: u64,
     /// Whether a gate has been defined anew that a subroutine may have called. Braket would run the later one.
     pub has_redefined_a_gate: bool,
+    /// Whether there has been any.
+    has_any: bool,
 }
 
 impl<'a> Reader<'a> {
     /// Appends the parts of the statement that `cursor` has just taken.
     pub(super) fn append_bodies(&mut self, cursor: &Cursor<'a>, bodies: Bodies<'a>) -> Result<()> {
+        self.opened.has_any = true;
         self.opened.locals.extend(bodies.locals);
         self.opened.parameters.extend(bodies.parameters);
         let widths = bodies.parts.iter().map(Part::width);
@@ -68,7 +73,12 @@ impl<'a> Reader<'a> {
         for (position, part) in parts.into_iter().enumerate() {
             self.lowered.fences.is_in_a_body = (1..last).contains(&position);
             match part {
-                Part::Edge { statement, times } => {
+                Part::Edge {
+                    statement,
+                    times,
+                    may_not_run,
+                } => {
+                    self.used.branches.pass(&statement.text, may_not_run);
                     self.push_fence(cursor, statement)?;
                     self.lowered
                         .fences
@@ -76,7 +86,10 @@ impl<'a> Reader<'a> {
                         .pass_an_edge(times, position == last);
                     turns = times;
                 }
-                Part::Kept(statement) => self.push_fence(cursor, statement)?,
+                Part::Kept(statement) => {
+                    self.used.branches.pass(&statement.text, false);
+                    self.push_fence(cursor, statement)?;
+                }
                 Part::Calls(span) => self.append_calls(cursor.clone(), span, turns)?,
             }
             self.make_room(cursor)?;
@@ -128,6 +141,7 @@ impl<'a> Reader<'a> {
         if opened.locals.iter().any(is_in_gates)
             || all.any(|name| is_in_angles(name) || self.may_lower_to(name))
             || opened.has_redefined_a_gate
+            || opened.seals.may_be_anywhere && opened.has_any
             || opened.wide_wires > MAX_WIDE_WIRES
         {
             return Some(Opening::None);

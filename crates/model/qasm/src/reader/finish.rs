@@ -14,8 +14,9 @@ use crate::era::Era;
 use crate::error::Result;
 use crate::fences::Fences;
 use crate::formals::{Formals, Spelt};
-use crate::frame::{Bodies, Findings, Frame, Manner, Program, Texts, Undefined};
+use crate::frame::{Bodies, Findings, Frame, Manner, Program, Texts, Undefined, Unstored};
 use crate::lexer::{Cursor, Token};
+use crate::pair_finder::PairFinder;
 use crate::registers::Register;
 use crate::split::Split;
 use crate::version::Version;
@@ -96,11 +97,15 @@ impl Reader<'_> {
             inner_barriers: fences.inner_barriers().cloned().collect(),
             ..std::mem::take(&mut self.split)
         });
-        let pairs = std::mem::take(&mut fences.pairs).pairs;
+        let PairFinder {
+            pairs, placements, ..
+        } = std::mem::take(&mut fences.pairs);
         let bodies = Bodies {
             formals: std::mem::take(&mut self.opened.formals),
             are_refused: self.opened.is_refused,
             executions: std::mem::take(&mut fences.runs).finish(),
+            placements: Unstored(placements),
+            have_shallow_seals: Unstored(cursor.era == Era::Fourth),
         };
         let [mut statements, standard_statements] =
             fences.finish((&mut packed, &mut gates), totals);
@@ -138,12 +143,14 @@ impl Reader<'_> {
         let nameless = (cursor.era == Era::First).then(|| self.unkept_rivals(&own));
         let own_names = self.own_names(cursor, preamble);
         let clash = self.first_clash(cursor, (dialect, preamble), &own);
-        let [busy, phased] = match (dialect, preamble, self.used.finish()) {
-            _ if !self.may_be_for_braket() => Default::default(),
-            (_, Preamble::Bare, [busy, _]) => [busy, Vec::new()],
-            (Dialect::Braket, _, both) | (_, Preamble::BuiltIn | Preamble::Shared, both) => both,
-            _ => Default::default(),
+        let drops_idle_qubits = dialect == Dialect::Braket || preamble != Preamble::Usual;
+        let ([busy, mut phased], uses) = match self.may_be_for_braket() && drops_idle_qubits {
+            true => (self.used.finish(), self.used.uses(totals[0] + totals[1])),
+            false => Default::default(),
         };
+        if preamble == Preamble::Bare {
+            phased.clear();
+        }
         gates.shrink_to_fit();
         let frame = Frame {
             version,
@@ -155,6 +162,7 @@ impl Reader<'_> {
                 preamble,
                 unwritten,
                 busy,
+                uses: Unstored(uses),
                 phased,
                 annotations: self.annotations,
                 split: split.unwrap_or_default(),

@@ -118,6 +118,10 @@ impl<'a> Reader<'a> {
             }
             _ => {}
         }
+        if self.may_be_for_braket() {
+            let (Action::Measure { qubit, .. } | Action::Reset(qubit)) = &action;
+            self.used.add_action(qubit.wires());
+        }
         (0..rounds(cursor, &action.operands())?).try_for_each(|round| {
             let part = Statement::action(action.part(round), &self.registers, cursor.version);
             self.push_fence(cursor, part)
@@ -133,9 +137,15 @@ impl<'a> Reader<'a> {
     pub fn keep_verbatim(&mut self, cursor: &mut Cursor<'a>) -> Result<()> {
         let copy = self.copy(cursor)?;
         self.values.note(&copy.statement);
+        self.used.add_action(copy.busy.iter().copied());
         self.lowered.fences.runs.begin(copy.defined, &copy.called);
         match copy.bodies.parts.is_empty() {
-            true => self.push_fence(cursor, copy.statement)?,
+            true => {
+                if cursor.version == Version::Three {
+                    self.used.branches.pass(&copy.statement.text, false);
+                }
+                self.push_fence(cursor, copy.statement)?;
+            }
             false => self.append_bodies(cursor, copy.bodies)?,
         }
         self.lowered.fences.runs.end();
@@ -149,7 +159,10 @@ impl<'a> Reader<'a> {
             &mut self.namespace,
             &mut self.lowered.fences.pairs,
             (&mut self.integers, self.dialect),
-            Bodies::new(self.opened.opening, self.lowered.fences.formals),
+            (
+                Bodies::new(self.opened.opening, self.lowered.fences.formals),
+                &mut self.opened.seals,
+            ),
         );
         let copy = copier.read(cursor).map_err(|error| cursor.locate(error))?;
         self.namespace.end_statement(cursor.taken());

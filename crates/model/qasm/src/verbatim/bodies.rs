@@ -31,8 +31,12 @@ pub(crate) enum Opening {
 
 /// A stretch of a statement that has bodies.
 pub(crate) enum Part {
-    /// What follows it runs so many `times`.
-    Edge { statement: Statement, times: u64 },
+    /// What follows it runs so many `times`, unless it is a body that `may_not_run`.
+    Edge {
+        statement: Statement,
+        times: u64,
+        may_not_run: bool,
+    },
     /// Any other fence.
     Kept(Statement),
     /// The offsets of calls in a row whose gates, angles and qubits are all known.
@@ -79,6 +83,8 @@ pub(crate) struct Bodies<'a> {
     pub(super) opening: Opening,
     /// How many formal qubits the earlier subroutines have.
     pub(super) earlier_formals: u32,
+    /// Whether a condition stands between the next block and the start of its statement.
+    pub(super) may_not_run: bool,
     /// The whole statement, unless it has no body.
     pub parts: Vec<Part>,
     /// The qubits of a subroutine that has a body, each on a wire of its own.
@@ -114,8 +120,19 @@ impl<'a> Bodies<'a> {
 }
 
 impl<'a> Copier<'_, 'a> {
-    /// Runs `inner`, in which no block is a body.
+    /// Runs `inner`, which copies what [must stay as written](super::seals).
     pub(super) fn sealed(&mut self, inner: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let outer = std::mem::replace(&mut self.seals.is_inside, true);
+        let outcome = self.without_bodies(inner);
+        self.seals.is_inside = outer;
+        outcome
+    }
+
+    /// Runs `inner`, in which no block is a body.
+    pub(super) fn without_bodies(
+        &mut self,
+        inner: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let outer = take(&mut self.bodies.opening);
         let outcome = inner(self);
         self.bodies.opening = outer;
@@ -140,15 +157,17 @@ impl<'a> Copier<'_, 'a> {
                 && self.bodies.opening == Opening::All
                 && self.copy.text.starts_with("def")
                 && self.bodies.parts.is_empty()
+                && !self.defined.is_some_and(|it| self.seals.holds(it))
         });
         if let Some(own) = own {
             self.bodies.formals = Some(own.moved_to(VARIABLES + 1 + earlier));
             if self.is_a_body(cursor) {
+                self.seals.note_body(self.defined);
                 return self.body(cursor);
             }
             self.bodies.formals = None;
         }
-        self.sealed(|copier| copier.block(cursor))
+        self.without_bodies(|copier| copier.block(cursor))
     }
 
     /// Reads the block at `cursor` as a body.
@@ -187,7 +206,11 @@ impl<'a> Copier<'_, 'a> {
         let (statement, times, bodies) = (take(&mut self.copy), self.times(), &mut self.bodies);
         bodies.open.touch(&statement.operands);
         bodies.open.edges.push(bodies.parts.len());
-        bodies.parts.push(Part::Edge { statement, times });
+        bodies.parts.push(Part::Edge {
+            statement,
+            times,
+            may_not_run: bodies.may_not_run,
+        });
     }
 
     /// Gives the statement that has just been copied its last edge, and all its edges their wires. Returns those.
@@ -328,20 +351,20 @@ impl<'a> Copier<'_, 'a> {
         *cursor = ahead;
         true
     }
-}
 
-/// Whether the `box` at `cursor` has a duration, or has anything that takes one.
-pub(super) fn is_timed(mut cursor: Cursor) -> bool {
-    cursor.take();
-    let mut depth = 0;
-    while cursor.peek() == Token::OpenCurly || depth > 0 && cursor.peek() != Token::End {
-        match cursor.take() {
-            "{" => depth += 1,
-            "}" if depth == 1 => return false,
-            "}" => depth -= 1,
-            "delay" => break,
-            _ => {}
+    /// Whether the `box` at `cursor` has a duration, or has anything that takes one.
+    pub(super) fn is_timed(&self, mut cursor: Cursor) -> bool {
+        cursor.take();
+        let mut depth = 0;
+        while cursor.peek() == Token::OpenCurly || depth > 0 && cursor.peek() != Token::End {
+            match cursor.take() {
+                "{" => depth += 1,
+                "}" if depth == 1 => return false,
+                "}" => depth -= 1,
+                word if self.seals.takes_a_duration(word) => break,
+                _ => {}
+            }
         }
+        true
     }
-    true
 }

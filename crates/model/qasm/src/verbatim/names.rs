@@ -55,6 +55,7 @@ impl<'a> Copier<'_, 'a> {
         }
         if self.namespace.is_subroutine(name) {
             self.called.push((name, self.times()));
+            self.seals.note_call(self.caller(), name);
             self.place_subroutine(cursor.clone());
         }
         let is_measured_into = self.copy.text.trim_end().ends_with("->");
@@ -76,6 +77,8 @@ impl<'a> Copier<'_, 'a> {
         if name == "durationof" {
             self.take(cursor)?;
             self.take(cursor)?;
+            // Its block does not run.
+            self.sure.is_conditioned = true;
             cursor.nested(|cursor| self.sealed(|copier| copier.block(cursor)))?;
             return self.take(cursor);
         }

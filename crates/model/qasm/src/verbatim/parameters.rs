@@ -37,10 +37,19 @@ impl<'a> Parameters<'a> {
         Some(own)
     }
 
-    pub fn into_subroutine(self) -> Subroutine {
+    /// If it has a body, its qubits are the formal ones from `first_formal` on.
+    pub fn into_subroutine(self, first_formal: Option<u32>, busy: Vec<u32>) -> Subroutine {
+        let (pairs, mut placements) = (self.pairs.pairs, self.pairs.placements);
+        if let Some(first) = first_formal {
+            let alone = (0..self.sizes.iter().sum()).map(|it| (it, it));
+            let all = pairs.known.iter().copied().chain(alone);
+            placements.extend(all.map(|(a, b)| [[first + a, first + b], [a, b]]));
+        }
         Subroutine {
             sizes: self.sizes,
-            pairs: self.pairs.pairs,
+            pairs,
+            placements,
+            busy,
         }
     }
 }

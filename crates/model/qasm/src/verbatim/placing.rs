@@ -13,16 +13,40 @@ use crate::definition::{Definition, Modifier};
 use crate::expression::{Names, whole_number};
 use crate::lexer::{Cursor, Token};
 use crate::limits::MAX_NESTING;
+use crate::pair_finder::{Placements, Subroutine};
 use crate::pairs::Pairs;
 use crate::registers::{Holds, Operand, Operands, Registers};
 use crate::statement::check_operands;
 
+/// Reads the list at `cursor`, and returns each qubit that it gives the `called` subroutine.
+pub(super) fn arguments<'a>(
+    called: &Subroutine,
+    registers: &mut Registers<'a>,
+    cursor: &mut Cursor<'a>,
+    names: Names,
+) -> Option<Operands> {
+    let mut wires = Operands::new();
+    cursor.accept(Token::OpenRound).then_some(())?;
+    for &size in &called.sizes {
+        if size > 0 {
+            let operand = registers.operand(cursor, Holds::Qubits, names).ok()?;
+            let is_whole = matches!(cursor.peek(), Token::Comma | Token::CloseRound);
+            (is_whole && operand.size() == size).then_some(())?;
+            wires.extend(operand.wires().map(Operand::Wire));
+        }
+        skip_argument(cursor)?;
+    }
+    Some(wires)
+}
+
 impl<'a> Copier<'_, 'a> {
     /// Notes the pairs of the call of a gate at `cursor`.
     pub(super) fn place_gate(&mut self, mut cursor: Cursor<'a>) {
+        self.note_if_sure(cursor.clone());
         let placed = self.called_gate(&mut cursor).and_then(|gate| {
             skip_brackets(&mut cursor)?;
-            self.place(gate.pairs(), cursor, |registers, cursor, names| {
+            let own = (gate.pairs(), &Placements::new());
+            self.place(own, cursor, |registers, cursor, names| {
                 let operands = registers.qubit_list(cursor, names).ok()?;
                 check_operands(cursor, &gate, &operands).ok()?;
                 Some(operands)
@@ -33,26 +57,18 @@ impl<'a> Copier<'_, 'a> {
 
     /// Notes the pairs that the subroutine which is called at `cursor` has among its arguments.
     pub(super) fn place_subroutine(&mut self, mut cursor: Cursor<'a>) {
-        let name = cursor.take();
+        let (start, name) = (cursor.clone(), cursor.take());
         // It has none if it is an `extern`, and none yet if it calls itself.
         let Some(called) = self.pairs.subroutines.get(name).cloned() else {
             let is_recursive = self.parameters.is_some() && self.declared == Some(name);
             self.pairs.pairs.has_unknown |= is_recursive;
             return;
         };
+        self.note_if_sure(start);
         let is_repeated = Cell::new(false);
-        let placed = self.place(&called.pairs, cursor, |registers, cursor, names| {
-            let mut wires = Operands::new();
-            cursor.accept(Token::OpenRound).then_some(())?;
-            for &size in &called.sizes {
-                if size > 0 {
-                    let operand = registers.operand(cursor, Holds::Qubits, names).ok()?;
-                    let is_whole = matches!(cursor.peek(), Token::Comma | Token::CloseRound);
-                    (is_whole && operand.size() == size).then_some(())?;
-                    wires.extend(operand.wires().map(Operand::Wire));
-                }
-                skip_argument(cursor)?;
-            }
+        let own = (&called.pairs, &called.placements);
+        let placed = self.place(own, cursor, |registers, cursor, names| {
+            let wires = arguments(&called, registers, cursor, names)?;
             let distinct = FxHashSet::from_iter(wires.iter().map(|it| it.wire(0)));
             is_repeated.set(is_repeated.get() || distinct.len() < wires.len());
             Some(wires)
@@ -86,7 +102,7 @@ impl<'a> Copier<'_, 'a> {
     /// around them. `None` if those are not known.
     fn place(
         &mut self,
-        own: &Pairs,
+        (own, placements): (&Pairs, &Placements),
         mut cursor: Cursor<'a>,
         read: impl Fn(&mut Registers<'a>, &mut Cursor<'a>, Names) -> Option<Operands>,
     ) -> Option<()> {
@@ -125,7 +141,13 @@ impl<'a> Copier<'_, 'a> {
             let operands = registers.without_counting(|it| read(it, &mut cursor.clone(), names))?;
             let wires: usize = operands.iter().map(|it| it.size() as usize).sum();
             (self.pairs.affords(wires + own.known.len())).then_some(())?;
-            pairs.unwrap_or(self.pairs).add(own, &operands);
+            let pairs = pairs.unwrap_or(self.pairs);
+            pairs.add(own, &operands);
+            let wire = |position: u32| operands[position as usize].wire(0);
+            let placed = placements
+                .iter()
+                .map(|&[formals, at]| [formals, at.map(wire)]);
+            pairs.placements.extend(placed);
         }
         Some(())
     }

@@ -1,13 +1,16 @@
 //! The qubits that a result must name though it has no gate for them.
 //!
 //! Braket and PennyLane leave out a qubit that nothing acts on. So a result acts on just the qubits
-//! that its input did, or their bit strings would differ in length.
+//! that its input did, whichever [branches](crate::branches) run, or their bit strings would differ in length.
 
 use std::collections::BTreeSet;
 
 use regraft_circuit::Gates;
+use regraft_circuit::fence::statement_at;
 
 use super::preamble::{definition, new_name, spelling};
+use crate::branches::TOP;
+use crate::conduct::steers;
 use crate::dialect::Dialect;
 use crate::frame::Frame;
 use crate::lexer::{Cursor, Token};
@@ -18,6 +21,8 @@ pub(super) struct IdleCalls {
     /// The lines that define those of the gates that are not standard.
     pub definitions: String,
     pub calls: Vec<(String, u32)>,
+    /// Each branch but the top, with each wire on which it needs an `id`.
+    pub in_branches: BTreeSet<(u32, u32)>,
     /// Whether any is of `id`.
     pub has_identity: bool,
 }
@@ -32,13 +37,24 @@ impl IdleCalls {
         };
         let highest = qubits.checked_sub(1);
         let highest = highest.filter(|wire| frame.has_hardware_qubits() && !is_named(wire));
-        let mut unnamed = BTreeSet::from_iter(manner.busy.iter().copied().chain(highest));
+        let uses = &manner.uses.0;
+        let mut in_branches = BTreeSet::from_iter(uses.in_doubt());
+        let mut unnamed = BTreeSet::from_iter(manner.busy.iter().copied());
+        let mut unseen = highest.filter(|&wire| in_branches.iter().all(|it| it.1 != wire));
+        let mut turns = 0;
         circuit.find_gate(|gate| {
+            let text = statement_at(&gate.op).and_then(|it| frame.texts.statements.get(it));
+            turns += usize::from(text.is_some_and(|it| steers(it)));
             for wire in gate.wires().iter().filter(|_| gate.op.kind.is_gate()) {
-                unnamed.remove(wire);
+                unseen.take_if(|it| it == wire);
+                match uses.branches.after(turns) {
+                    TOP => unnamed.remove(wire),
+                    branch => in_branches.remove(&(branch, *wire)),
+                };
             }
-            unnamed.is_empty().then_some(())
+            (unnamed.is_empty() && in_branches.is_empty() && unseen.is_none()).then_some(())
         });
+        unnamed.extend(unseen);
         let unseen = highest.filter(|wire| {
             manner.dialect == Dialect::Braket && !manner.busy.contains(wire) && unnamed.remove(wire)
         });
@@ -60,7 +76,8 @@ impl IdleCalls {
         Self {
             definitions,
             calls,
-            has_identity: !unnamed.is_empty(),
+            has_identity: !unnamed.is_empty() || !in_branches.is_empty(),
+            in_branches,
         }
     }
 }

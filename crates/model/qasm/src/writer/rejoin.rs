@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::preamble::new_name;
 use super::wholes::Wholes;
 use crate::alike::{declared_bits, declares_a_value};
+use crate::conduct::steers;
 use crate::formals::Formals;
 use crate::frame::Frame;
 use crate::lexer::{Cursor, Token};
@@ -68,6 +69,29 @@ impl<'a> Body<'a> {
             body.wrap_barriers(frame);
         }
         body
+    }
+
+    /// Writes the `lines` that each [branch](crate::branches) has after the statement that begins it.
+    pub fn begin_branches_with(&mut self, circuit: &impl Gates, lines: impl Fn(u32) -> String) {
+        let (joined, mut turns) = (self.gates.take(), 0);
+        let mut extend = |gate: &Gate| {
+            let text = statement_at(&gate.op).and_then(|it| self.statements.get(it));
+            let text = text.filter(|it| steers(it))?;
+            turns += 1;
+            let text = text.clone() + &Some(lines(turns)).filter(|it| !it.is_empty())?;
+            Some(self.add(text))
+        };
+        let rewrite = |gates: &[Gate], _| {
+            Vec::from_iter(
+                gates
+                    .iter()
+                    .map(|it| extend(it).unwrap_or_else(|| it.clone())),
+            )
+        };
+        self.gates = Some(match joined {
+            Some(joined) => rewritten(&joined, rewrite),
+            None => rewritten(circuit, rewrite),
+        });
     }
 
     /// That of `register`, with its annotations and without its semicolon.

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use regraft_control::{Command, Node, NodeId, Refusal};
 use regraft_controller::Overview;
 use regraft_node::{Client, NodeName};
-use regraft_store::MAX_REPLICAS;
+use regraft_store::{GroupId, MAX_REPLICAS};
 use tokio::time::{sleep, timeout};
 
 use crate::display::note;
@@ -42,33 +42,48 @@ pub fn member<'a>(overview: &'a Overview, name: &NodeName) -> Option<&'a (NodeId
         .find(|it| it.1.profile.name == name.as_str())
 }
 
-/// Fails if no other machine could take what the member `id` has.
+/// Fails if the member `id` has replicas that no other machines could take now. Control decides whether it may leave.
 fn check_heirs(overview: &Overview, (id, node): &(NodeId, Node)) -> anyhow::Result<()> {
-    let others = overview
-        .nodes
-        .iter()
-        .filter(|it| it.0 != *id)
-        .map(|it| &it.1);
-    let heirs = others.filter(|it| it.is_up() && it.profile.stores && !it.is_draining);
+    let others = overview.nodes.iter().filter(|it| it.0 != *id);
+    let heirs = others.map(|it| &it.1).filter(|it| it.takes_seats());
     let machines = BTreeSet::from_iter(heirs.map(|it| &it.profile.machine)).len();
     let (name, held) = (
         &node.profile.name,
         overview.seats.get(id).copied().unwrap_or(0),
     );
     ensure!(
-        machines > 0,
-        "{name} cannot leave, since no other storing node is up. Add one first"
-    );
-    ensure!(
         held == 0 || machines >= MAX_REPLICAS,
         "{name} holds {held} replicas, and their groups need {MAX_REPLICAS} other storing machines, of which \
-         {machines} are up. Add machines, delete its jobs, or start its replacement under the name {name}"
+         {machines} are up and have room. Add machines, or start its replacement under the name {name}"
     );
     Ok(())
 }
 
+/// Fails if the node `name` has a log that it cannot offer to its group.
+async fn check_logs(client: &Client, name: &NodeName) -> anyhow::Result<()> {
+    let status = timeout(client.patience(), client.status(name)).await;
+    let stuck = (status.ok().and_then(Result::ok)).and_then(|mut it| it.unmerged.pop_first());
+    match stuck {
+        None => Ok(()),
+        Some((group, cause)) => bail!("{name} cannot finish draining: {}", unmerged(group, &cause)),
+    }
+}
+
+/// What to tell of a node's former log of `group`, which it cannot read for this `cause`.
+pub fn unmerged(group: GroupId, cause: &str) -> String {
+    format!(
+        "it cannot hand over its log of {group}: {cause}. Mend that, or give the log up by moving its folder \
+         groups/{group} away"
+    )
+}
+
 /// Has the node hand over its replicas, its circuits and its vote, and waits until it has.
 pub async fn drain(client: &Client, name: &NodeName) -> anyhow::Result<NodeId> {
+    empty(client, name, false).await
+}
+
+/// The same. A dead node that `is_removed` next needs no heirs.
+async fn empty(client: &Client, name: &NodeName, is_removed: bool) -> anyhow::Result<NodeId> {
     let mut noted = Instant::now();
     loop {
         let overview = overview(client).await?;
@@ -77,16 +92,20 @@ pub async fn drain(client: &Client, name: &NodeName) -> anyhow::Result<NodeId> {
         if node.is_draining && overview.dispensable.contains(name.as_str()) {
             return Ok(*id);
         }
-        check_heirs(&overview, found)?;
+        if node.is_up() || !is_removed {
+            check_heirs(&overview, found)?;
+        }
+        let held = overview.seats.get(id).copied().unwrap_or(0);
         if !node.is_draining {
             match propose(client, Command::Drain(*id, node.starts)).await? {
                 Ok(_) | Err(Refusal::Superseded) => continue,
                 Err(refusal) => bail!("cannot drain {name}: {refusal}"),
             }
+        } else if node.is_up() && held == 0 {
+            check_logs(client, name).await?;
         }
         if noted.elapsed() >= PROGRESS_GAP {
             noted = Instant::now();
-            let held = overview.seats.get(id).unwrap_or(&0);
             note(format_args!(
                 "{name} has {held} replicas left. It goes on draining if this is interrupted"
             ));
@@ -103,7 +122,12 @@ pub async fn remove(client: &Client, name: &NodeName) -> anyhow::Result<()> {
         .iter()
         .any(|it| it == name.as_str())
     {
-        match propose(client, Command::Remove(drain(client, name).await?)).await? {
+        // Its seats cannot move while a group has no replica left, and no circuit is to wait for it meanwhile.
+        let standing = overview(client).await?;
+        if let Some((id, node)) = member(&standing, name).filter(|it| !it.1.is_up()) {
+            let _or_it_is_back = propose(client, Command::GiveUp(*id, node.starts)).await?;
+        }
+        match propose(client, Command::Remove(empty(client, name, true).await?)).await? {
             Ok(_) => break,
             // It has come back, with logs to merge or on another folder.
             Err(Refusal::StillHolds(_) | Refusal::Superseded) => sleep(POLL).await,

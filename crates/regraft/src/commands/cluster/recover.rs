@@ -45,9 +45,10 @@ async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
     let (node, latest) = choose(&Vec::from_iter(answers))
         .map_err(|hazard| anyhow!("nothing was changed: {hazard}"))?;
     let silent = nodes.keys().zip(&statuses).filter(|it| it.1.is_err());
+    let silent = BTreeSet::from_iter(silent.map(|it| it.0.as_str()));
     let left_out = match latest.committed {
         Some(_) => missing_voters(latest),
-        None => silent.map(|it| it.0.as_str()).collect(),
+        None => silent.clone(),
     };
     let losses = losses(latest, left_out, held);
     if is_dry {
@@ -62,7 +63,12 @@ async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
         elected.with_context(|| format!("cannot recover on {node}"))?;
         return Ok("control has found a leader by itself, and nothing was changed".into());
     }
-    overview(&patient).await?;
+    // Running circuits would wait for what only these have.
+    for (id, member) in overview(&patient).await?.nodes {
+        if member.profile.stores && silent.contains(member.profile.name.as_str()) {
+            let _or_it_is_back = propose(&patient, Command::GiveUp(id, member.starts)).await?;
+        }
+    }
     Ok(match latest.committed {
         Some(_) => format!("control goes on from the log of {node}{losses}"),
         None => format!(

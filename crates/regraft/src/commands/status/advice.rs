@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_circuit::Cost;
 use regraft_consensus::Peer;
-use regraft_control::{Health, Kind, Seated, Seating, Stage};
+use regraft_control::{Health, Kind, Node, Seated, Seating, Stage, zone_with_most_voters};
 use regraft_controller::{Overview, split_contact};
 use regraft_node::GroupStatus;
 use regraft_store::{MAX_REPLICAS, SAVED_COPIES};
@@ -72,6 +72,8 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
                 groups(it)
             ))
         }));
+        all.extend(on_voters_zones(overview));
+        all.extend(on_storing_machines(survey));
         let live = Vec::from_iter(survey.nodes.iter().filter(|it| it.samples.is_ok()));
         let listed = live
             .iter()
@@ -83,6 +85,29 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
         }));
     }
     all
+}
+
+fn on_storing_machines(survey: &Survey) -> Option<Advice> {
+    let machines = BTreeSet::from_iter(survey.storing().map(|it| &it.0.profile.machine)).len();
+    (machines < SAVED_COPIES && !survey.cluster.allows_few_hosts()).then(|| {
+        pressing(format!(
+            "a job needs {SAVED_COPIES} storing machines, and the cluster has {machines}: add some, or let more of them store"
+        ))
+    })
+}
+
+fn on_voters_zones(overview: &Overview) -> Option<Advice> {
+    let nodes = || overview.nodes.iter().map(|it| &it.1);
+    let votes = |node: &&Node| {
+        (overview.voters.iter()).any(|it| split_contact(&it.address).0 == node.profile.name)
+    };
+    let zone = zone_with_most_voters(nodes(), &Vec::from_iter(nodes().filter(votes)));
+    zone.filter(|_| overview.are_voters_settled).map(|zone| {
+        remark(format!(
+            "the loss of zone {} would stop control: the other zones have too few storing machines to outvote it",
+            zone.escape_debug()
+        ))
+    })
 }
 
 fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
@@ -121,12 +146,20 @@ fn on_control(survey: &Survey, report: &Report) -> Option<Advice> {
             "control has no majority without {}, so no job can begin or finish, and nothing is repaired",
             report.control.missing_voters.join(", ")
         ),
+        None if missing.is_empty() && let Some(cause) = answers.iter().find_map(|it| cause_of_wait(it.1)) => {
+            format!("control has no leader: {cause}")
+        }
         None if missing.is_empty() => "control has no leader, though its voters answer: mend the links between them".into(),
         None => format!(
             "control has no majority, so no job can begin or finish, and nothing is repaired. Start {missing} with \
              their data, or if that is lost for good run `cluster recover`. With --dry-run it says what it would drop"
         ),
     }))
+}
+
+/// Why a voter waits for some nodes, if it says.
+fn cause_of_wait(status: &regraft_node::ControlStatus) -> Option<&String> {
+    (status.obstacle.as_ref()).filter(|_| !status.log.missing.is_empty())
 }
 
 /// The missing voters, but for those that would be refused again.
@@ -190,12 +223,13 @@ fn on_spares(survey: &Survey) -> Option<Advice> {
     })
 }
 
-/// The deletions that no user has asked for, and those that a full disk has made final.
+/// The deletions that no user has asked for, and what full disks have done to the others.
 fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
     let set_aside = Some(&health.set_aside).filter(|it| !it.is_empty()).map(|ids| {
         format!(
-            "after an upgrade, a restore or a recovery, these jobs count as deleted, and will be purged within \
-             seven days. Run `cluster undelete` for any that you miss, and `cluster delete` for the rest: {}",
+            "after an upgrade, a restore, a recovery or a node's long absence, these jobs are hidden, and no user \
+             is known to have deleted them. They stay until you run `cluster undelete` for any that you miss, and \
+             `cluster delete` for the rest: {}",
             ids.join(", ").escape_debug()
         )
     });
@@ -208,11 +242,21 @@ fn on_deletions(health: &Health) -> impl Iterator<Item = Advice> {
     }
     let purges = purges.into_iter().map(|(node, ids)| {
         format!(
-            "{node} was short of room, so these deleted jobs were purged early: {}",
+            "{node} ran short of room, so these deleted jobs were purged early: {}",
             ids.join(", ").escape_debug()
         )
     });
-    set_aside.into_iter().chain(purges).map(remark)
+    let mut dropped = BTreeMap::<_, Vec<_>>::new();
+    for (node, id) in &health.dropped_copies {
+        dropped.entry(node).or_default().push(id.as_str());
+    }
+    let dropped = dropped.into_iter().map(|(node, ids)| {
+        format!(
+            "{node} lacks the room for these deleted jobs, so they have a copy less until it has more: {}",
+            ids.join(", ").escape_debug()
+        )
+    });
+    (set_aside.into_iter().chain(purges).chain(dropped)).map(remark)
 }
 
 fn on_shortness(survey: &Survey, report: &Report) -> Option<Advice> {
@@ -292,7 +336,9 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
     for group in survey.groups.values() {
         let is_empty = |it: &GroupStatus| match group.kind {
             Kind::Files => it.version == 0 && group.stage != Stage::Placed,
-            Kind::Region(_) => it.input_cost.is_none() && group.stage != Stage::Placed,
+            Kind::Region(_) => {
+                it.input_cost.is_none() && !matches!(group.stage, Stage::Placed | Stage::Unlisted)
+            }
             Kind::Bare => it.input_cost.is_none() && marks.contains_key(&group.group),
         };
         // Five new disks never catch up.
@@ -303,10 +349,14 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
             let is_new = seat.generation > 0 && !seat.is_serving;
             replica.is_some_and(|it| {
                 is_empty(it)
-                    && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held == 0)
+                    && (it.ready || is_new && it.stats.disk_bytes > 0 && it.stats.held_records == 0)
             })
         };
-        if !group.seats.is_empty() && group.seats.iter().all(is_blank) && !is_unused(survey, group)
+        if group.may_lack_saved {
+            doubts.insert(&group.job_id, group.group);
+        } else if !group.seats.is_empty()
+            && group.seats.iter().all(is_blank)
+            && !is_unused(survey, group)
         {
             losses.insert(
                 &group.job_id,
@@ -322,8 +372,6 @@ fn losses(survey: &Survey) -> impl Iterator<Item = String> {
                     group.group
                 ),
             );
-        } else if group.may_lack_saved {
-            doubts.insert(&group.job_id, group.group);
         }
     }
     doubts.retain(|job, _| !losses.contains_key(job));

@@ -1,6 +1,6 @@
 //! One row for each circuit, which sums up its groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use regraft_circuit::Cost;
 use regraft_client::remote::own_group;
@@ -61,6 +61,11 @@ pub fn rows(survey: &Survey) -> Vec<CircuitRow> {
             }));
         }
     }
+    // What is left of a listed job is of pieces that have come since it was read.
+    let listed = survey.jobs.iter().flatten();
+    let splittable = listed.filter(|it| it.finished_ms.is_none());
+    let running = BTreeSet::from_iter(splittable.map(|it| &it.submission.id));
+    regions.retain(|(job, _), _| !running.contains(job));
     // Control has not told of these, so their replicas' word is all that there is.
     for all in regions.into_values() {
         let mut current = Vec::from_iter(all.iter().copied().filter(|it| it.stage == Stage::InUse));

@@ -35,16 +35,23 @@ fn on_job(survey: &Survey, job: &JobSummary) -> Vec<Advice> {
         };
         let remedy = match holdup {
             Holdup::NoRoom(_) => "add a node that has, or stop another job",
+            Holdup::TooLarge(_) => "add a node that has",
+            Holdup::Declined(..) => "mend that, or add a node that has the room",
             Holdup::NoNode => "start or add a node, or make room",
             Holdup::Stalled(..) => "mend it, or add a node",
             Holdup::CutOff(..) => "mend those links, or add a node",
             Holdup::NoReplicas(_) => "start those nodes",
+            Holdup::Absent(_) => {
+                "start them with their data. To give up what they alone have, run `cluster remove` for each"
+            }
         };
         let (id, name) = (id.escape_debug(), name.escape_debug());
         let text = format!("job {id} is held up by {name}{others}: {holdup}; {remedy}");
-        // Circuits may well take turns at the memory.
+        // Circuits may well take turns at the memory, and larger workers may be on their way.
         Some(match holdup {
-            Holdup::NoRoom(_) if !job.is_postponed => remark(text),
+            Holdup::NoRoom(_) | Holdup::TooLarge(_) | Holdup::Declined(..) if !job.is_postponed => {
+                remark(text)
+            }
             _ => pressing(text),
         })
     };

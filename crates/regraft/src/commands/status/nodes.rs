@@ -13,6 +13,7 @@ use serde_with::SerializeDisplay;
 
 use super::samples::{Load, Samples};
 use super::survey::{Sighting, Survey};
+use crate::commands::cluster::leaving::unmerged;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, SerializeDisplay)]
 pub enum State {
@@ -122,6 +123,8 @@ fn judge(
         (State::Stalled, Some(stall.to_string()))
     } else if let Some((id, cause)) = node.stopped.first_key_value() {
         recovering(format!("its replica of {id} has stopped: {cause}"))
+    } else if let Some((&id, cause)) = node.unmerged.first_key_value() {
+        recovering(unmerged(id, cause))
     } else if let Some(cause) = &node.control.obstacle
         && !node.groups.iter().any(|it| it.stale)
     {
@@ -143,6 +146,8 @@ fn judge(
             State::Full,
             Some(format!("its disk cannot be written: {cause}")),
         )
+    } else if let Some(cause) = &node.control.log_fault {
+        recovering(cause.clone())
     } else if is_voter && !matches!(node.control.log.role, Role::Leader | Role::Follower) {
         recovering("it is a voter, and has not caught up with control's log".into())
     } else if let Some(id) = node.doubtful {

@@ -36,7 +36,9 @@ pub async fn lost_results(client: &Client, survey: &Survey) -> BTreeMap<String, 
             .seats
             .iter()
             .filter_map(|it| survey.serving(group, it));
-        survey.caught_up(group) == group.seats.len() && replicas.any(|it| it.stats.notes > 0)
+        !group.may_lack_saved
+            && survey.caught_up(group) == group.seats.len()
+            && replicas.any(|it| it.stats.notes > 0)
     };
     let check = async |(id, results)| {
         let group = survey.groups.get(&id).filter(is_open)?;

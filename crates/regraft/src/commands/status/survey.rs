@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use regraft_control::{Job, JobSummary, Node, Refusal, Seated, Seating};
+use regraft_control::{Job, JobSummary, Kind, Node, Refusal, Seated, Seating, Stage};
 use regraft_controller::{Link, Overview};
 use regraft_node::{Client, Cluster, Error, GroupStatus, NodeName};
 use regraft_store::GroupId;
@@ -207,13 +207,21 @@ impl Survey {
             .filter(|it| it.ready)
     }
 
-    /// How many replicas of `group` have caught up.
+    /// How many replicas of `group` have caught up. One that was cut off cannot tell what it has missed, so once the
+    /// group has stopped growing, each must also have as much as any other had a moment ago.
     pub fn caught_up(&self, group: &Seating) -> usize {
+        let size = |it: &GroupStatus| match group.kind {
+            Kind::Files => it.version,
+            _ => it.stats.saved,
+        };
+        let earlier = |seat: &Seated| self.samples(&seat.name)?.before.group(group.group);
+        let most = (group.seats.iter().filter_map(earlier).map(size).max())
+            .filter(|_| group.stage == Stage::Retired);
         let serving = group
             .seats
             .iter()
             .filter_map(|seat| self.serving(group, seat));
-        serving.filter(|it| it.is_caught_up()).count()
+        (serving.filter(|it| it.is_caught_up() && most <= Some(size(it)))).count()
     }
 
     pub fn short_groups(&self) -> usize {

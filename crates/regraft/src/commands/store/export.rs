@@ -3,12 +3,14 @@
 mod pair;
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use regraft_client::remote::{self, Named};
 use regraft_node::Client;
 use regraft_rules::Library;
 
 use super::read::print_best;
+use crate::outlet::note;
 use crate::signals::{EXIT_INTERRUPTED, interruption};
 
 #[derive(clap::Args)]
@@ -26,7 +28,7 @@ pub async fn export(
     named: Named,
     files: &Files,
     rules: Option<&Path>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ExitCode> {
     crate::commands::start_pool()?;
     let (interruption, litter) = (interruption()?, pair::Litter::default());
     let left = litter.clone();
@@ -39,5 +41,13 @@ pub async fn export(
     let best = remote::export(client, named, &files.input, scratch.path()).await?;
     let library = rules.map(|it| Library::resolve(Some(it))).transpose()?;
     scratch.deliver(&best.circuit, library.or(best.unverified))?;
-    print_best(&best.reading)
+    print_best(&best.reading)?;
+    let Some(shortfall) = best.shortfall else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    note(format_args!(
+        "error: {}: {shortfall}",
+        files.output.display()
+    ));
+    Ok(ExitCode::FAILURE)
 }

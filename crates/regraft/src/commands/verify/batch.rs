@@ -91,6 +91,10 @@ pub fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 .iter()
                 .find(|it| matches!(it.try_exists(), Ok(false)));
             let (failure, cause) = match absent {
+                _ if files[0].is_dir() => (
+                    Failure::Unreadable,
+                    format!("cannot list {}", files[0].display()),
+                ),
                 Some(path) => (Failure::Missing, format!("there is no {}", path.display())),
                 None => match verdict(rules, files, terms) {
                     Ok(Ok(valid)) => {

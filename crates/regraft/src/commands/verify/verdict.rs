@@ -12,7 +12,7 @@ use regraft_circuit::{Cost, Directions, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice, bytes_of};
 use regraft_qasm::{
     Basis, Era, KeptGates, Program, QasmError, SlicedFile, WrittenDirections, ZeroList,
-    read_as_written, read_sliced_as_in,
+    kept_blocks, read_as_written, read_sliced_as_in, with_blocks_kept,
 };
 use regraft_rules::{Library, RulesChoice};
 
@@ -113,7 +113,12 @@ fn verdict_by(
     let read_output = |gates: &_| {
         let SlicedFile { program, phase, .. } = lower((output, result), gates, era)?;
         ensure!(
-            era >= Era::Third || is_beyond_doubt([text, result, file], gates)?,
+            match era {
+                Era::Current | Era::Third => true,
+                Era::Fourth =>
+                    kept_blocks(text, Era::Current)? == kept_blocks(result, Era::Current)?,
+                Era::Second | Era::First => is_beyond_doubt([text, result, file], gates)?,
+            },
             "{}: earlier releases read it otherwise",
             output.display()
         );
@@ -121,8 +126,11 @@ fn verdict_by(
     };
     let judged = |is_directed| judge(library, file, |it| read_input(it, is_directed), read_output);
     let is_the_input = || {
-        let [ours, theirs] =
-            [text, result].map(|it| read_as_written(it, library.result_gates()).ok());
+        let as_written = |text: &[u8]| match era <= Era::Third {
+            true => read_as_written(&with_blocks_kept(text), library.result_gates()),
+            false => read_as_written(text, library.result_gates()),
+        };
+        let [ours, theirs] = [text, result].map(|it| as_written(it).ok());
         ours.zip(theirs)
             .is_some_and(|(a, b)| a.circuit == b.circuit && a.frame.is_written_like(&b.frame))
     };
@@ -158,8 +166,7 @@ fn verdict_by(
     {
         return Ok(Err(ProofError::Direction(a, b)));
     }
-    let drops_directions =
-        matches!((&map, required), (Some(map), Some(it)) if it.directions() != map.directions());
+    let drops_directions = matches!((&map, required), (Some(map), Some(it)) if it.directions().is_empty() && !map.directions().is_empty());
     let on = |pairs: &_| lowering.directions_on(pairs, &program.circuit, &program.frame);
     let own = pairs.map(|it| on(&it.kept)).unwrap_or_default();
     let (directions, text) = match (&map, layout, &accepted.verified.layout) {
@@ -229,7 +236,7 @@ fn first_run_against(
     let against =
         WrittenDirections::read(result, gates, era)?.first_directed_gate_against(directions);
     let is_symmetric = |kind| gates.arity(kind) == 2 && !gates.is_asymmetric(kind);
-    if against.is_none() || !gates.kinds().any(is_symmetric) {
+    if against.is_none() || gates.keeps_cx() || !gates.kinds().any(is_symmetric) {
         return Ok(against);
     }
     // The usual definition of a symmetric gate has directions that the device's own gate has not. So only

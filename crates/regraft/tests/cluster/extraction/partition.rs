@@ -163,3 +163,33 @@ fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
         !group.folder("node4").exists()
     });
 }
+
+#[test]
+fn a_finished_group_is_whole_only_once_a_replica_that_was_cut_off_has_its_last_diffs() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (mut job, circuit, diff) = Job::on_one_pair(&cluster);
+    let (group, replicas) = (
+        circuit["group"].as_str().unwrap(),
+        strings(&circuit["replicas"]),
+    );
+    let status = cluster.status();
+    let is_idle = |it: &&str| status["control"]["leader"] != *it && circuit["owner"] != *it;
+    let deaf = replicas.iter().copied().rfind(is_idle).unwrap();
+    let others = Vec::from_iter(replicas.iter().copied().filter(|&it| it != deaf));
+    others.iter().for_each(|other| wiring.cut(other, &[deaf]));
+    (others.iter()).for_each(|other| cluster.await_cut(other, &[deaf]));
+    let mut save = cluster.command(&["store", "save", group, "--node", others[0]]);
+    assert_eq!(exchange(&mut save, &[diff])[0]["status"], "saved");
+    job.interrupt();
+    // Its peers give it up once they sleep.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+
+    for other in others {
+        let own = cluster.path(&format!("{other}.toml"));
+        std::fs::copy(cluster.path("cluster.toml"), own).unwrap();
+    }
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let mut digest = cluster.command(&["store", "digest", group, "--node", deaf]);
+    assert_eq!(exchange(&mut digest, &[])[0]["diffs"], 1);
+}

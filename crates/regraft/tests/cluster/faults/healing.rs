@@ -227,7 +227,7 @@ fn a_seat_on_a_node_that_cannot_store_it_is_given_to_another() {
 }
 
 #[test]
-fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
+fn a_start_finds_rot_in_a_finished_jobs_log_before_its_node_is_ready() {
     let cluster = Cluster::searching(5);
     let (input, out) = (cluster.path("a.qasm"), cluster.path("out"));
     succeed(
@@ -276,9 +276,9 @@ fn a_start_leaves_the_logs_of_a_finished_job_unread_until_they_are_asked_for() {
             .unwrap()
             .contains("has been damaged")
     };
-    assert!(!is_read());
-    eventually("it is repaired", || digest() == before);
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
     assert!(is_read());
+    assert_eq!(digest(), before);
 
     // Without its library, a log does not count unread.
     await_rest("node1");

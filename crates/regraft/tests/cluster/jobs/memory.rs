@@ -242,7 +242,7 @@ fn a_node_refuses_new_circuits_that_it_lacks_the_memory_for_and_serves_those_tha
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_give_way() {
+fn a_circuit_that_the_nodes_lack_the_memory_for_waits_alone_and_finished_jobs_give_way() {
     let cluster = capped(3, 1, "-v 1000000");
     let inputs = cluster.path("in");
     std::fs::create_dir(&inputs).unwrap();
@@ -257,28 +257,43 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_fails_alone_and_finished_jobs_gi
         write_circuit(&inputs.join(format!("{name}.qasm")), thousands);
     }
     for out in ["first", "second", "third"] {
-        let mut command = cluster.command(&["optimize", "--json", "--time=2m", "--threads=2"]);
-        let output = (command
-            .arg(&inputs)
-            .arg("--out")
-            .arg(cluster.path(out))
-            .output())
-        .unwrap();
-        assert_eq!(output.status.code(), Some(1), "{output:?}");
-        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-        let failures = report["failures"].as_array().unwrap();
+        let job = super::submitted::Submitted::new(&cluster, &["--time=1h"]);
         let is_for_memory = |it: &Value| it.to_string().contains("would not fit in memory");
-        assert!(
-            failures.len() == 2 && failures.iter().all(is_for_memory),
-            "{failures:?}"
-        );
-        let circuits = report["circuits"].as_array().unwrap();
-        assert_eq!(circuits.len(), 3);
+        eventually("three are final, and two wait for memory", || {
+            let status = job.status();
+            let details = status["details"].as_array().unwrap();
+            let waits = |it: &&Value| it["state"] == "waiting" && is_for_memory(&it["error"]);
+            assert_eq!(status["circuits"]["failed"], 0, "{status}");
+            status["circuits"]["finished"] == 3 && details.iter().filter(waits).count() == 2
+        });
+        // This client lacks the memory to stand in for the owners of those two.
+        let (mut fetch, out) = (cluster.command(&["fetch", &job.id]), cluster.path(out));
+        let mut fetch = with_data(400, fetch.arg("--out").arg(&out));
+        let output = fetch.env("RAYON_NUM_THREADS", "2").output().unwrap();
+        super::submitted::expect(&output, 1, "would not fit in memory");
+        let report = report_in(&out);
+        let circuits = report["circuits"].as_array().unwrap().iter();
+        let circuits = Vec::from_iter(circuits.filter(|it| it["stale"] == false));
+        assert_eq!(circuits.len(), 3, "{report}");
         for circuit in circuits {
             assert!(circuit["fault"].is_null(), "{circuit}");
             assert_eq!(circuit["after"]["gates"], 0, "{circuit}");
         }
     }
+    let (mut command, said) = (
+        cluster.command(&["optimize", "--time=1h"]),
+        cluster.path("said"),
+    );
+    command
+        .arg(inputs.join("whole.qasm"))
+        .arg("--out")
+        .arg(cluster.path("out"));
+    let client = Node::spawn(command.stderr(std::fs::File::create(&said).unwrap()));
+    eventually("`optimize` says so at once", || {
+        let said = std::fs::read_to_string(&said).unwrap();
+        said.contains("whole.qasm: it would not fit in memory")
+    });
+    drop(client);
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
 }
 
@@ -387,7 +402,7 @@ fn a_node_under_a_limit_unmaps_what_deleted_jobs_have_held() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn large_inputs_that_are_sent_side_by_side_fail_alone() {
+fn large_inputs_that_are_sent_side_by_side_wait_alone() {
     let cluster = capped(1, 1, "-d 2000000");
     let (inputs, out) = (cluster.path("in"), cluster.path("out"));
     std::fs::create_dir(&inputs).unwrap();
@@ -400,15 +415,22 @@ fn large_inputs_that_are_sent_side_by_side_fail_alone() {
     }
     let mut command = cluster.command(&["optimize", "--time=1h", "--threads=8"]);
     command.arg(inputs).arg("--out").arg(&out);
-    let output = with_data(800, &command).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert_eq!(output.status.code(), Some(1), "{said}");
-    assert_eq!(said.matches("would not fit in memory").count(), 8, "{said}");
-    let small = &report_in(&out)["circuits"][0];
-    assert!(
-        small["fault"].is_null() && small["after"]["two_qubit"] == 0,
-        "{small}"
-    );
+    let (mut command, said) = (with_data(800, &command), cluster.path("said"));
+    let _client = Node::spawn(command.stderr(std::fs::File::create(&said).unwrap()));
+    eventually("all are sent, and only the small one has ended", || {
+        let jobs = succeed(&mut cluster.command(&["jobs", "--json"]));
+        let counts = super::submitted::json(&jobs)["jobs"][0]["circuits"].clone();
+        assert!(counts.is_null() || counts["failed"] == 0, "{counts}");
+        counts["uploaded"] == 9 && counts["finished"] == 1
+    });
+    eventually("the small one is written, and the lack is named", || {
+        let (small, said) = (
+            out.join("small.qasm"),
+            std::fs::read_to_string(&said).unwrap(),
+        );
+        std::fs::read_to_string(small).is_ok_and(|it| !it.contains("cx"))
+            && said.contains("would not fit in memory")
+    });
 }
 
 /// They would fill again, within minutes, the memory that it has given back.

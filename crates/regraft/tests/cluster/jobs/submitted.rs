@@ -459,7 +459,11 @@ fn a_best_so_far_needs_no_owner_with_control_or_without() {
         rest.take(others).for_each(|it| cluster.kill(&it));
         cluster.kill(&owner);
         let fetched = job.fetch("out");
-        expect(&fetched, 0, "is unfinished");
+        match others {
+            0 => expect(&fetched, 0, "is unfinished"),
+            // Two of five replicas cannot know that they have the best that was reported.
+            _ => expect(&fetched, 1, "a better one may have been reported"),
+        }
         assert!(
             json(&fetched)["totals"]["two_qubit_after"]
                 .as_i64()

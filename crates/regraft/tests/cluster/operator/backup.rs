@@ -2,6 +2,7 @@
 
 use super::{copy, expect_failure, expect_success, items, wait};
 use crate::harness::{Cluster, eventually, strings, succeed};
+use crate::jobs::submitted::{Submitted, generate};
 
 const NODES: [&str; 5] = ["node0", "node1", "node2", "node3", "node4"];
 
@@ -114,6 +115,34 @@ fn a_job_that_control_has_lost_is_listed_again_and_can_be_deleted_and_had_back()
     crate::harness::eventually("its folders are gone", || {
         NODES.iter().all(|node| !group.folder(node).exists())
     });
+}
+
+#[test]
+#[should_panic(expected = "the job has lost its terms")]
+fn known_issue_a_job_that_control_has_lost_comes_back_without_its_name_and_keep() {
+    let cluster = Cluster::searching(5);
+    expect_success(cluster.down());
+    back_up(&cluster, "node0");
+    cluster.up(5);
+    generate(&cluster, "a.qasm", "1k");
+    let job = Submitted::new(&cluster, &["--time=10m", "--name=night", "--keep=1d"]);
+    expect_success(job.run("stop"));
+    expect_success(job.run("wait"));
+    expect_success(wait(&cluster, "1m"));
+
+    expect_success(cluster.down());
+    restore(&cluster, "node0");
+    for node in &NODES[1..] {
+        std::fs::remove_dir_all(cluster.path(node).join("data/control")).unwrap();
+    }
+    let _nodes = NODES.map(|node| cluster.run(node));
+    succeed(&mut cluster.command(&["cluster", "recover"]));
+    eventually("it is adopted", || job.run("jobs").status.success());
+    let status = job.status();
+    assert!(
+        status["name"] == "night" && status["keep_seconds"] == 86_400.0,
+        "the job has lost its terms"
+    );
 }
 
 #[test]
@@ -236,4 +265,33 @@ fn a_refused_start_leaves_an_earlier_releases_keys_and_ports() {
     let before = files();
     expect_failure(cluster.try_up(1), 2, "cannot shrink");
     assert!(files() == before);
+}
+
+#[test]
+fn an_upgrade_from_format_5_is_no_restore() {
+    let cluster = Cluster::new(5);
+    cluster.create_pairs(1);
+    let nodes = ["node0", "node1", "node2", "node3", "node4"];
+    let owner = |node: &str| cluster.path(node).join("data/owner");
+    let set_format = |node: &str| {
+        let text = std::fs::read_to_string(owner(node)).unwrap();
+        std::fs::write(owner(node), text.replace("format 6", "format 5")).unwrap();
+    };
+    cluster.kill_all(&nodes);
+    for node in nodes {
+        let data = cluster.path(node).join("data");
+        regraft_node::testing::edit_owner_file(&data, || set_format(node));
+    }
+    // Copies would need all five.
+    let _nodes = Vec::from_iter(nodes[1..].iter().map(|node| cluster.run(node)));
+    eventually("control has a leader", || {
+        let status = cluster.command(&["status", "--json"]).output().unwrap();
+        let status = serde_json::from_slice::<serde_json::Value>(&status.stdout);
+        status.is_ok_and(|it| it["control"]["leader"].is_string())
+    });
+    assert!(
+        std::fs::read_to_string(owner("node1"))
+            .unwrap()
+            .ends_with("format 6\n")
+    );
 }

@@ -196,6 +196,34 @@ fn a_group_goes_on_though_its_last_entry_is_damaged_on_every_replica() {
 }
 
 #[test]
+fn a_voter_is_ready_only_once_its_replaced_log_is_written_anew() {
+    let cluster = Cluster::new(3);
+    let nodes = ["node0", "node1", "node2"];
+    let folder = |node: &str| cluster.path(node).join("data/control");
+    let job = cluster.create_pairs(1).field("job").to_owned();
+    let files = |node| ["log-a", "log-b"].map(|name| folder(node).join(name));
+    let old = nodes.map(|node| files(node).map(|it| fs::read(it).unwrap()));
+    succeed(&mut cluster.command(&["cluster", "delete", &job]));
+    for (place, node) in nodes.into_iter().enumerate() {
+        expect_success(wait(&cluster, "1m"));
+        cluster.signal(node, SIGSTOP);
+        for (file, old) in files(node).iter().zip(&old[place]) {
+            // In place, or as another file.
+            if place > 0 {
+                fs::remove_file(file).unwrap();
+            }
+            fs::write(file, old).unwrap();
+        }
+        cluster.signal(node, SIGCONT);
+        expect_success(wait(&cluster, "1m"));
+        assert!(files(node).map(|it| fs::read(it).unwrap()) != old[place]);
+    }
+    cluster.kill_all(&nodes);
+    cluster.up(3);
+    assert!(!super::jobs(&cluster).contains(&job));
+}
+
+#[test]
 fn control_outlives_a_blackout_though_every_voters_log_was_damaged_or_overwritten_before() {
     let cluster = Cluster::new(3);
     let nodes = ["node0", "node1", "node2"];

@@ -422,6 +422,34 @@ fn nor_does_one_that_was_recovered_alone_and_so_needs_no_other_voter() {
 }
 
 #[test]
+fn nor_do_two_very_folders_of_four_that_were_recovered_together() {
+    let cluster = Cluster::new(5);
+    let (kept, nodes) = (cluster.create_pairs(2), nodes(&cluster));
+    back_up(&cluster, "apart");
+    swap(&cluster, &nodes[..4]);
+    let copies = Vec::from_iter(nodes[..4].iter().map(|it| cluster.run(it)));
+    succeed(&mut cluster.command(&["cluster", "recover"]));
+    let voters = || Some(cluster.status()["control"]["voters"].as_array()?.len());
+    eventually("all four vote", || voters() == Some(4));
+    delete_in(&cluster, kept.field("job"), false);
+    drop(copies);
+    swap(&cluster, &nodes[2..4]);
+
+    // The voter that was given up comes last, and its word decides.
+    let mut running = Vec::from_iter(nodes[..4].iter().map(|it| cluster.run(it)));
+    Start::First.wait(&cluster, &nodes, &mut running);
+    running.push(cluster.run(&nodes[4]));
+    for Node(process) in &mut running[..2] {
+        eventually("the node stops", || process.try_wait().unwrap().is_some());
+        assert_eq!(process.wait().unwrap().code(), Some(2));
+    }
+    drop(running);
+    swap(&cluster, &nodes[..2]);
+    up(&cluster);
+    assert_eq!(jobs(&cluster), [kept.field("job")]);
+}
+
+#[test]
 fn nor_does_one_that_a_whole_restore_has_passed_over_and_that_starts_with_the_rest() {
     let cluster = Cluster::new(5);
     let kept = cluster.create_pairs(1);
@@ -632,14 +660,14 @@ fn nor_does_the_very_folder_of_a_copy_among_two_restored_backups() {
 
 /// No file shows that the last is not the one that has run meanwhile, as with a snapshot of a volume.
 #[test]
-fn a_node_sets_jobs_aside_if_it_has_run_on_another_folder_and_not_if_it_was_only_down() {
+fn a_node_sets_jobs_aside_whose_purge_it_has_missed_or_has_followed_on_another_folder() {
     let cluster = Cluster::new(4);
     let (missed, doubtful) = (cluster.create_pairs(1), cluster.create_pairs(2));
     let nodes = nodes(&cluster);
     cluster.kill("node3");
     delete_in(&cluster, missed.field("job"), true);
     up(&cluster);
-    assert!(!is_set_aside(&cluster, missed.field("job")));
+    assert!(is_set_aside(&cluster, missed.field("job")));
     cluster.purge(missed.field("job"));
     eventually("it is removed", || !missed.folder("node3").exists());
 

@@ -39,6 +39,13 @@ const STEPS: &str = r#"
         done
         false
     }
+    soon() {
+        for attempt in $(seq 600); do
+            if eval "$1"; then return; fi
+            sleep 0.1
+        done
+        false
+    }
     await_no_space() { until ask status --json | grep -q 'no space'; do kill -0 $alone; done; }
 "#;
 
@@ -102,10 +109,10 @@ fn a_node_that_has_used_up_its_reserve_removes_deleted_jobs_and_comes_back() {
 }
 
 #[test]
-fn a_disk_that_runs_short_purges_the_oldest_deleted_job_and_says_so() {
+fn a_disk_that_runs_short_drops_only_its_own_copy_until_it_has_room() {
     run(r#"
         place node0 small
-        up 3
+        up 5
         older=$(create in.qasm)
         group=$(newest_group)
         newer=$(create in.qasm)
@@ -115,10 +122,83 @@ fn a_disk_that_runs_short_purges_the_oldest_deleted_job_and_says_so() {
         test -d "$group"
 
         head -c 19M /dev/zero > "$group/filler"
-        until ask status | grep "node0 was short of room.*$older"; do sleep 0.1; done
-        while test -d "$group"; do sleep 0.1; done
-        ask cluster undelete "$older" 2>&1 | grep 'purged early, since the disk of node0'
+        soon 'ask status | grep "node0 lacks the room.*$older" && ! test -d "$group"'
+        ask status --wait 1m
+        test "$(ls small/groups | wc -l) $(ls D/node1/data/groups | wc -l)" = "1 2"
+        ask cluster undelete "$older"
+        ask status --wait 1m
+        test -s "$group/log"
+
+        head -c 19M /dev/zero > small/filler
+        soon 'test "$(ls small/groups | wc -l)" = 1'
+        rm small/filler
+        soon 'test "$(ls small/groups | wc -l)" = 2'
         ask cluster undelete "$newer"
+        ask status --wait 1m
+    "#);
+}
+
+#[test]
+fn a_deleted_job_is_purged_early_once_most_disks_run_short_and_status_says_so() {
+    run(r#"
+        mount_small second
+        place node0 small
+        place node1 second
+        up 3
+        job=$(create in.qasm)
+        group=$(newest_group)
+        ask cluster delete "$job"
+        ask status --wait 1m
+
+        head -c 19M /dev/zero > small/filler
+        sleep 2
+        test -d "$group"
+        head -c 19M /dev/zero > second/filler
+        soon 'ask status | grep -E "node[01], node[01] ran short of room.*$job" && ! test -d "$group"'
+        ask cluster undelete "$job" 2>&1 | grep 'purged early, since node'
+        ask status --wait 1m
+    "#);
+}
+
+#[test]
+fn disks_that_are_full_in_turn_purge_nothing() {
+    run(r#"
+        mount_small second
+        place node0 small
+        place node1 second
+        up 3
+        job=$(create in.qasm)
+        ask cluster delete "$job"
+        for pair in node0:small node1:second; do
+            ask status --wait 1m
+            crash "${pair%:*}"
+            rm "${pair#*:}/reserve"
+            fill "${pair#*:}/filler"
+            "$0" node --threads 0 --name "${pair%:*}" --data "${pair#*:}" --cluster D/cluster.toml &
+            alone="$alone $!"
+            # Its replica has stopped by then, and is tried only now and then.
+            sleep 8
+            rm "${pair#*:}/filler"
+        done
+        ask status --wait 1m
+        ask cluster undelete "$job"
+    "#);
+}
+
+#[test]
+fn nodes_that_restart_are_ready_though_a_short_disk_has_dropped_a_deleted_job() {
+    run(r#"
+        place node0 small
+        up 5
+        job=$(create in.qasm)
+        group=$(newest_group)
+        ask cluster delete "$job"
+        ask status --wait 1m
+        head -c 19M /dev/zero > small/filler
+        soon '! test -d "$group"'
+        ask status --wait 1m
+        for node in 1 2 3 4; do crash "node$node"; done
+        up 5
         ask status --wait 1m
     "#);
 }
@@ -167,13 +247,13 @@ fn a_full_disk_of_an_earlier_release_is_upgraded() {
         place node0 small
         up 5
         crash node0
-        sed -i 's/format 5/format 2/' small/owner
+        sed -i 's/format 6/format 2/' small/owner
         rm -f small/reserve
         fill small/filler
 
         start_alone
         await_full 1
-        grep 'format 5' small/owner
+        grep 'format 6' small/owner
     "#);
 }
 
@@ -400,7 +480,7 @@ fn a_start_that_fills_the_disk_stays_up_and_its_job_can_be_deleted() {
     run(r#"
         place node0 small
         "$0" generate --gates 2M --shape non-repeating --out large.qasm
-        up 3
+        up 4
         job=$(create large.qasm --timeout 2m)
         crash node0
         rm "$(newest_group)/log"

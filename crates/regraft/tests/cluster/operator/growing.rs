@@ -260,9 +260,10 @@ fn groups_on_two_machines_save_again_once_the_node_that_status_names_has_moved()
     assert_eq!(refused[0]["status"], "unknown");
     let advice =
         "move node2 to a machine of its own: saves wait in 1 group, on fewer than 3 machines";
+    let for_jobs = "a job needs 3 storing machines, and the cluster has 2: add some, or let more of them store";
     // Two machines have fewer voters than three, and `status` also tells of that change while it lasts.
     eventually("that is all its advice", || {
-        cluster.status()["advice"] == json!([advice])
+        cluster.status()["advice"] == json!([advice, for_jobs])
     });
 
     nodes[2] = None;
@@ -376,4 +377,32 @@ fn an_init_with_no_record_that_swaps_the_storing_nodes_says_which_file_to_edit()
     expect_success(init("no", "yes"));
     let stores = Vec::from_iter(file_of(&cluster).members().iter().map(|it| it.store));
     assert_eq!(stores, [false, false, false, true, true, true]);
+}
+
+#[test]
+fn the_restored_founder_of_a_cluster_that_has_grown_catches_up() {
+    let cluster = Cluster::new(1);
+    let (data, backup) = (cluster.path("node0/data"), cluster.path("backup"));
+    let group = cluster.create_pairs(3);
+    let mut saved = group.store("save", &[], &group.cancellations(0..1));
+    expect_success(cluster.down());
+    copy(&data, &backup);
+    cluster.up(5);
+    expect_success(wait(&cluster, "1m"));
+    saved.extend(group.save(&group.cancellations(1..2)));
+
+    expect_success(cluster.down());
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&backup, &data);
+    let alone = cluster.run("node0");
+    eventually("it names those that it waits for", || {
+        let said = wait(&cluster, "0s");
+        let said = [said.stdout, said.stderr].concat();
+        String::from_utf8_lossy(&said).contains("the cluster may have grown since")
+    });
+    drop(alone);
+    cluster.up(5);
+    expect_success(wait(&cluster, "1m"));
+    saved.extend(group.save(&group.cancellations(2..3)));
+    group.expect_contents(&["node0", "node1", "node2", "node3", "node4"], &saved);
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 
 use super::{expect_failure, expect_success, init, items, join, states, wait};
-use crate::harness::{Cluster, eventually, regraft, strings, succeed};
+use crate::harness::{Cluster, Node, eventually, regraft, strings, succeed};
 
 /// The names of the nodes for whose row of `status` the `test` holds.
 fn nodes_where(cluster: &Cluster, test: impl Fn(&Value) -> bool) -> BTreeSet<String> {
@@ -127,6 +127,85 @@ fn a_node_is_drained_only_if_another_can_take_its_replicas_and_exits_once_it_is_
     cluster.destroy("node2");
     saved.extend(group.save(&group.cancellations(1..2)));
     group.expect_contents(&["new"], &saved);
+}
+
+#[test]
+fn a_cluster_with_no_job_keeps_five_running_machines_and_lets_a_dead_one_go() {
+    let cluster = Cluster::new(5);
+    let remove = || {
+        cluster
+            .command(&["cluster", "remove", "node1"])
+            .output()
+            .unwrap()
+    };
+    expect_failure(remove(), 2, "only 4 other storing machines are up");
+    assert_eq!(states(&cluster), ["ready"; 5]);
+
+    let group = cluster.create_pairs(1);
+    cluster.destroy("node1");
+    eventually("control has missed it", || remove().status.success());
+    let saved = group.save(&group.cancellations(0..1));
+    let _new = join(&cluster, "new", &[]);
+    expect_success(wait(&cluster, "1m"));
+    group.expect_contents(&["new"], &saved);
+}
+
+#[test]
+fn a_drain_ends_and_says_why_if_a_log_cannot_be_read() {
+    let cluster = Cluster::new(6);
+    let groups = [1, 2].map(|pairs| cluster.create_pairs(pairs));
+    let mut shared = groups[0].replicas().into_iter();
+    let node = shared.find(|it| groups[1].replicas().contains(it)).unwrap();
+    expect_success(wait(&cluster, "1m"));
+    cluster.kill(node);
+    let [own, other] = groups.each_ref().map(|it| it.folder(node).join("log"));
+    std::fs::copy(other, own).unwrap();
+    let _node = cluster.run(node);
+    eventually("its replica stops", || {
+        let rows = cluster.status()["nodes"].take();
+        (items(&rows).iter()).any(|it| it["stopped_replicas"].to_string().contains("another group"))
+    });
+
+    let drain = || {
+        cluster
+            .command(&["cluster", "drain", node])
+            .output()
+            .unwrap()
+    };
+    expect_failure(drain(), 2, "cannot hand over its log");
+    std::fs::remove_dir_all(groups[0].folder(node)).unwrap();
+    eventually("it is drained", || drain().status.success());
+}
+
+#[test]
+fn the_replacement_of_a_node_that_hangs_is_reached_at_its_new_address() {
+    let cluster = Cluster::new(5);
+    let group = cluster.create_pairs(1);
+    let saved = group.save(&group.cancellations(0..1));
+    cluster.signal("node4", nix::sys::signal::Signal::SIGSTOP);
+    let address = regraft_node::testing::reserved_address().to_string();
+    let mut command = cluster.command(&["node", "--name=node4", "--threads=0", "--machine=new"]);
+    command
+        .args(["--address", &address, "--data"])
+        .arg(cluster.path("new"));
+    let _new = Node::spawn(&mut command);
+    let waited = wait(&cluster, "1m");
+    cluster.kill("node4");
+    expect_success(waited);
+    group.expect_contents(&["node4"], &saved);
+}
+
+#[test]
+fn a_wait_fails_while_too_few_machines_store() {
+    let cluster = Cluster::new(5);
+    let file = cluster.path("cluster.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, text.replacen("store = true", "store = false", 3)).unwrap();
+    eventually("the wait fails, and says why", || {
+        let waited = wait(&cluster, "1s");
+        let said = String::from_utf8_lossy(&waited.stderr);
+        waited.status.code() == Some(1) && said.contains("a job needs 3 storing machines")
+    });
 }
 
 #[test]

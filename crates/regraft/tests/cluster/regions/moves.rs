@@ -5,7 +5,7 @@ use regraft_control::{Seated, Seating};
 use serde_json::Value;
 
 use super::in_round;
-use super::owners::expect_final;
+use super::owners::{expect_final, expect_final_on_return};
 use crate::harness::{Cluster, Node, eventually, exchange, regraft, strings, succeed};
 use crate::jobs::submitted::{Submitted, contents, expect, generate, json};
 use crate::jobs::{Job, best};
@@ -127,8 +127,7 @@ fn expect_to_go_on_after_three_deaths(
     let reported = job.status();
     let fetched = json(&job.fetch("early"))["circuits"][0]["after"]["two_qubit"].as_i64();
     assert!(fetched.unwrap() <= reported["two_qubit"].as_i64().unwrap());
-    job.run("stop");
-    expect_final(&job, &reported, "out");
+    expect_final_on_return(&cluster, &job, &reported, &first[..3]);
 }
 
 #[test]

@@ -51,6 +51,29 @@ pub fn expect_final(job: &Submitted, status: &Value, out: &str) -> Vec<Value> {
     circuits
 }
 
+/// Stops a job of one circuit, whose holders are `away`. It must have a checked result at once, and a final one with all
+/// gain when those are back. Neither may be worse than it was in `status`.
+pub fn expect_final_on_return(
+    cluster: &Cluster,
+    job: &Submitted,
+    status: &Value,
+    away: &[impl AsRef<str>],
+) {
+    job.run("stop");
+    eventually("the job finishes", || job.status()["state"] == "finished");
+    let count = json(&job.fetch("meanwhile"))["circuits"][0]["after"]["two_qubit"].as_i64();
+    assert!(count.unwrap() <= status["two_qubit"].as_i64().unwrap());
+    // Otherwise a recovery has given them up.
+    let is_postponed = job.status()["details"][0]["state"] == "postponed";
+    let back = away.iter().filter(|_| is_postponed);
+    let _back = Vec::from_iter(back.map(|node| cluster.run(node.as_ref())));
+    eventually("it is final", || {
+        job.status()["details"][0]["state"] == "final"
+    });
+    let circuit = expect_final(job, status, "out").remove(0);
+    assert!(!is_postponed || circuit["incomplete"] == false, "{circuit}");
+}
+
 fn sleep_until(moment: Instant) {
     sleep(moment.saturating_duration_since(Instant::now()));
 }

@@ -19,7 +19,7 @@ pub enum Note {
     Input(u32, Stored),
     /// It has this owner, which may be [asked](super::ResultRequest) for its best so far.
     Owner(u32, OwnerAddress),
-    /// An owner has saved a checked result.
+    /// An owner, or a client in its place, has saved a checked result.
     Result(u32, SavedResult),
     /// Control has accepted this ending.
     Finish(u32, Ending),
@@ -90,6 +90,8 @@ pub struct CircuitNotes {
     pub owner: Option<OwnerAddress>,
     /// The cheapest result.
     pub best: Option<SavedResult>,
+    /// The cheapest of those whose search has ended.
+    pub last: Option<SavedResult>,
     /// How it has finished.
     pub ending: Option<Ending>,
     /// Some of its rounds by their numbers, if it is cut.
@@ -161,9 +163,13 @@ impl Notes {
             Note::Owner(place, owner) => keep_least(&mut self.at(place).owner, owner, |it| {
                 (Reverse(it.epoch), it.node.to_string(), it.address.clone())
             }),
-            Note::Result(place, result) => keep_least(&mut self.at(place).best, result, |it| {
-                (it.cost, !it.is_last, order(&it.files))
-            }),
+            Note::Result(place, result) => {
+                let key = |it: &SavedResult| (it.cost, !it.is_last, order(&it.files));
+                keep_least(&mut self.at(place).best, result, key);
+                if result.is_last {
+                    keep_least(&mut self.at(place).last, result, key);
+                }
+            }
             // There are two only if control has been restored, and has decided again.
             Note::Finish(place, ending) => keep_least(&mut self.at(place).ending, ending, |it| {
                 let rank = match it {

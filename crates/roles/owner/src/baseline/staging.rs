@@ -7,7 +7,7 @@ use regraft_check::{Draft, Spliced};
 use regraft_circuit::{Circuit, Coupling, FileBytes, Gates};
 use regraft_diff::root_id;
 use regraft_files::Staged;
-use regraft_qasm::{Program, read_as_written, read_qasm};
+use regraft_qasm::{Program, before_shallow_seals, read_as_written, read_qasm};
 use regraft_report::{Counts, Unchanged};
 
 use super::{Source, placed};
@@ -118,7 +118,8 @@ pub(crate) fn stage_copy(
         original.text().context("its file was not kept")??,
         Staged::new(path),
     );
-    file.append(|out| Ok(FileBytes::windows(&text).try_for_each(|it| out.write_all(it))?))?;
+    let text = before_shallow_seals(&text).unwrap_or(&text);
+    file.append(|out| Ok(FileBytes::windows(text).try_for_each(|it| out.write_all(it))?))?;
     Ok(file)
 }
 

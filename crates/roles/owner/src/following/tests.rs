@@ -119,7 +119,7 @@ async fn expect_a_look_to_wait_for(following: &Following, others: impl Sized) {
     let region = following.checked.whole();
     assert!(timeout(A_WHILE, following.look(&region)).await.is_err());
     drop(others);
-    following.look(&region).await.unwrap();
+    assert_eq!(following.look(&region).await.unwrap(), Vouched::ByAll);
     assert!(region.best().is_some());
 }
 
@@ -200,7 +200,10 @@ async fn a_saved_best_against_the_inputs_direction_is_turned_by_clifford_gates_o
         let following = after_one_step((&host, folder.path()), &rules, &gates).await;
         let checked = &following.checked;
         following.adopt(checked.line().uncut());
-        following.look(&checked.whole()).await.unwrap();
+        assert_eq!(
+            following.look(&checked.whole()).await.unwrap(),
+            Vouched::ByAll
+        );
         assert_eq!(checked.appraise().unwrap().is_none(), expected.1);
         let after = checked.stage_last().unwrap().figures.after;
         assert_eq!((after.two_qubit, checked.warning().is_some()), expected);

@@ -26,7 +26,6 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::crashes::Marks;
-use super::results::blame_disk;
 use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
@@ -36,8 +35,6 @@ use crate::{
 
 /// The least that an owner takes for each gate, by the time that it writes.
 const BYTES_PER_GATE: u64 = 180;
-/// So many others are tried for a circuit that does not fit on a crowded node.
-const OTHER_NODES: u32 = 3;
 /// So many circuits of a job hold a copy of its rewrites. Under `auto` those may all have one library, so
 /// each node adds one for each other.
 const REWRITE_HOLDERS: u32 = 8;
@@ -190,8 +187,7 @@ impl Tenure {
                     .files
                     .spool(&dossier.manifest.text, &self.node.folder)
             })
-            .await
-            .map_err(blame_disk)?;
+            .await?;
         let precedent = self.precedent(dossier).await;
         let core = Mutex::new(Some(self.node.capacity.core().await));
         let spare_bytes = self.spare_bytes();
@@ -206,7 +202,7 @@ impl Tenure {
             }
             whole.map(|(it, gates)| (it.into_sliced(), gates)).ok_or_else(|| {
                 let node = &self.node.profile.name;
-                self.blame_crowding(dossier, anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for"))
+                anyhow!("it would not fit in memory: it lowers to more than the {most_gates} gates that {node} has room for").context(NodeFault::Memory)
             })
         };
         let lower = || {
@@ -224,17 +220,6 @@ impl Tenure {
 
     fn spare_bytes(&self) -> u64 {
         (self.node.ceiling_bytes).saturating_sub(resident_bytes().unwrap_or(0))
-    }
-
-    /// Adds [`NodeFault::Memory`] to the `cause` that a circuit does not fit, if another node may have the room.
-    fn blame_crowding(&self, dossier: &Dossier, cause: anyhow::Error) -> anyhow::Error {
-        let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
-        let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
-        let has_fitted = dossier.brief.circuit.first_cost().is_some();
-        match has_fitted || is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
-            true => cause.context(NodeFault::Memory),
-            false => cause,
-        }
     }
 
     /// Gives the circuit the layout that its first round has, or else finds one.
@@ -379,5 +364,21 @@ impl Tenure {
         Ok(block_in_place(|| {
             learned::usable_in(&bytes, &original.checker, || Instant::now() < until)
         }))
+    }
+}
+
+impl Tenure {
+    /// Adds [`NodeFault::Memory`] to the `cause` that a route does not fit, if another node may have the room. Control
+    /// cannot foresee the size of a route, so it would have an idle node try for ever.
+    fn blame_crowding(&self, dossier: &Dossier, cause: anyhow::Error) -> anyhow::Error {
+        /// So many others are tried after a crowded node.
+        const OTHER_NODES: u32 = 3;
+        let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
+        let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
+        let has_fitted = dossier.brief.circuit.first_cost().is_some();
+        match has_fitted || is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
+            true => cause.context(NodeFault::Memory),
+            false => cause,
+        }
     }
 }

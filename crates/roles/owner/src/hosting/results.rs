@@ -1,6 +1,7 @@
 //! A lowered circuit on a node: its search, its reports to control, and the saving of its results.
 
 mod desertion;
+mod gathering;
 mod reporting;
 mod rounds;
 mod saving;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use futures_util::FutureExt;
 use regraft_circuit::Cost;
 use regraft_control::{Best, Ending, Fence};
 use regraft_job::Demand;
@@ -21,7 +23,6 @@ use regraft_report::StopReason;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use tokio::sync::Notify;
-use tokio::time::sleep;
 
 use self::staging::Staging;
 use super::intake::Dossier;
@@ -58,6 +59,8 @@ pub(super) struct Work {
     carrying: Mutex<Duration>,
     /// Why the reported best is not checked, while it is not.
     lack: Mutex<Option<String>>,
+    /// Why some of its saved diffs may be gone, if control has told of that.
+    loss: Mutex<Option<String>>,
     /// The searched cost of the last graph on which control has had its word.
     reported_at: Mutex<Option<Cost>>,
     /// The last best that control has accepted.
@@ -147,6 +150,7 @@ impl Work {
             staging_ms,
             carrying: Mutex::default(),
             lack: Mutex::default(),
+            loss: Mutex::default(),
             reported_at: Mutex::default(),
             report_wanted: Notify::new(),
             is_sole_holder: AtomicBool::new(false),
@@ -189,9 +193,23 @@ impl Work {
 
     /// Has the circuit searched, and saves its last result.
     pub async fn see_through(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<Ending> {
+        let outcome = self.search_and_save(tenure).await;
+        // A spoilt proof keeps only the words of its error.
+        outcome.map_err(
+            |cause| match self.staging.spoilt.notified().now_or_never() {
+                Some(()) => cause.context(NodeFault::Disk),
+                None => cause,
+            },
+        )
+    }
+
+    async fn search_and_save(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<Ending> {
         tokio::select! {
             biased;
-            () = self.staging.spoilt.notified() => return Err(anyhow!(NodeFault::Disk)),
+            () = self.staging.spoilt.notified() => {
+                let cause = self.following.checked.proof_writer.take().err();
+                return Err(cause.unwrap_or_else(|| anyhow!("its proof is spoilt")).context(NodeFault::Disk));
+            }
             searched = self.search(tenure) => searched?,
         }
         let (
@@ -201,7 +219,7 @@ impl Work {
             began,
         ) = (&self.following, Instant::now());
         let stage = async {
-            self.take_last_look(tenure).await;
+            self.take_last_look(tenure).await?;
             let (saved, _core) = (self.saved.lock().await, capacity.core().await);
             let stage = || {
                 checked
@@ -209,34 +227,52 @@ impl Work {
                     .and_then(|()| checked.stage_last())
             };
             let marks = &self.dossier.marks;
-            (saved, marks.around(|| work_on(checked.size(), stage)).await)
+            anyhow::Ok((saved, marks.around(|| work_on(checked.size(), stage)).await))
         };
         let patience = (tenure.time_left() / 3).clamp(RETRY, COUNTS_PATIENCE);
-        let ((), (mut saved, pair)) = tokio::join!(biased; self.owner.count(patience), stage);
-        let pair = pair.map_err(blame_disk)?;
+        let ((), staged) = tokio::join!(biased; self.owner.count(patience), stage);
+        let (mut saved, pair) = staged?;
+        let pair = pair?;
         let stopped = match self.owner.searched().early_end {
             Some(reason) => reason,
             None if tenure.is_interrupted.load(Relaxed) => StopReason::Interrupted,
             None => StopReason::Deadline,
         };
-        let (staged, result) = (began.elapsed(), self.save(tenure, pair, stopped).await?);
+        let promised = self.dossier.brief.circuit.promised();
+        let reaches = |cost| promised.is_none_or(|it| cost <= it);
+        let (cost, staged) = (pair.figures.after.cost(), began.elapsed());
+        let mut copy = self.dossier.inherited.filter(|it| it.cost < cost);
+        if !reaches(cost) {
+            copy = self
+                .cheapest_copy(tenure)
+                .await
+                .filter(|it| it.cost < cost)
+                .or(copy);
+            if !copy.is_some_and(|it| reaches(it.cost)) {
+                self.confirm_loss(tenure).await?;
+            }
+        }
+        let result = match copy {
+            Some(copy) if reaches(copy.cost) => self.make_last(tenure, copy, stopped).await?,
+            Some(copy) => copy,
+            None => self.save(tenure, pair, stopped).await?,
+        };
         let (name, expected_ms, left) = (&checked.name, self.writing_ms(), tenure.time_left());
         tracing::debug!(name, ?staged, saved = ?began.elapsed(), expected_ms, ?left, "a result is saved");
         *saved = Some((checked.cost(), result));
         Ok(match result.is_last {
             true => Ending::Final(result.cost, result.files),
-            false => {
-                let best = self
-                    .or_parting_copy(tenure, self.or_inherited(result))
-                    .await;
-                Ending::Stale(best.cost, best.files)
-            }
+            false => Ending::Stale(result.cost, result.files),
         })
     }
 
     /// Decides what the result is of. That is put off for as long as it could not be saved, since clients
     /// go on taking the regions' bests meanwhile, and the result must be no worse.
-    async fn take_last_look(&self, tenure: &Tenure) {
+    async fn take_last_look(&self, tenure: &Tenure) -> anyhow::Result<()> {
+        // Halted regions would take no late gain.
+        if !self.owner.unsettled_groups().is_empty() {
+            self.await_holders(tenure).await?;
+        }
         for look in 0..LAST_LOOKS {
             let (began, time) = match tenure.time_left() {
                 Duration::ZERO => (Instant::now(), LAST_LOOK.1),
@@ -244,42 +280,17 @@ impl Work {
             };
             let can_save = tenure.insist(|| self.save_timeline(tenure));
             let (is_complete, can_save) = tokio::join!(self.owner.complete(time), can_save);
-            if !is_complete {
-                self.await_a_majority(tenure).await;
+            if !self.owner.has_weighed_all() {
+                self.await_holders(tenure).await?;
             }
             // A wait that outlasts a failed look shows that a fault has just ended.
             let margin = LAST_LOOK.0 / if is_complete || look > 0 { 1 } else { 25 }
                 + CONTROL_TRIPS * tenure.distance();
-            if can_save.is_err() || began.elapsed() < time + margin {
-                return;
+            if can_save.is_err() || began.elapsed() < time + margin || look + 1 == LAST_LOOKS {
+                break;
             }
             self.owner.doubt();
         }
-    }
-
-    /// Returns once control or every region answers. Until then, the search may be going on beyond a partition.
-    async fn await_a_majority(&self, tenure: &Tenure) {
-        let regions = async {
-            sleep(RETRY).await;
-            while !self.owner.complete(LAST_LOOK.1).await {
-                sleep(RETRY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = self.following.client.control().circuit(tenure.fence.circuit) => {}
-            () = regions => {}
-        }
-    }
-}
-
-/// Adds [`NodeFault::Disk`] to a `cause` that comes from the system.
-pub(super) fn blame_disk(cause: anyhow::Error) -> anyhow::Error {
-    let errors = cause
-        .chain()
-        .filter_map(|it| it.downcast_ref::<std::io::Error>());
-    match errors.filter_map(std::io::Error::raw_os_error).count() {
-        0 => cause,
-        _ => cause.context(NodeFault::Disk),
+        Ok(self.note_losses(tenure).await?)
     }
 }

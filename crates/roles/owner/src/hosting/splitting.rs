@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::Context;
 use regraft_circuit::Cost;
 use regraft_control::{Brief, Command, Ending, Input};
-use regraft_job::stored::{FileGroup, ResultManifest, Segments, attachment};
+use regraft_job::stored::{FileGroup, ResultManifest, SavedResult, Segments, attachment};
 use regraft_node::plain_replica_bytes;
 use regraft_report::{Part, Sample, StopReason};
 use regraft_runtime::sync::Mutex;
@@ -29,7 +29,6 @@ use self::pieces::{End, Pieces, SAVES_AHEAD, UnderWay};
 use self::timetable::{Needs, Timetable};
 use self::trail::Trail;
 use super::intake::Dossier;
-use super::results::blame_disk;
 use super::tenure::{NodeFault, Tenure};
 use crate::earlier::Fingerprint;
 use crate::huge::{Outcome, Piece, Row, Written, lacks, owner_bytes};
@@ -288,8 +287,7 @@ impl Splitting {
         let (path, began) = (tenure.node.folder.join("huge.qasm"), Instant::now());
         std::fs::create_dir_all(&tenure.node.folder).context(NodeFault::Disk)?;
         let write = || block_in_place(|| row.write(name, &path));
-        let (written, mut part): (Written, Part) =
-            dossier.marks.around(write).await.map_err(blame_disk)?;
+        let (written, mut part): (Written, Part) = dossier.marks.around(write).await?;
         let staged = began.elapsed();
         if written.is_whole_proof {
             proof = ProofSaver::new(tenure.clone(), files.clone());
@@ -346,12 +344,18 @@ impl Splitting {
             .insist(save)
             .await
             .context("its result could not be saved")?;
+        let own = SavedResult {
+            cost,
+            is_last: is_final,
+            files: stored,
+        };
+        let result = tenure.or_cheaper_copy(files, own).await?;
         let left = tenure.time_left();
         tracing::info!(name, ?staged, saved = ?began.elapsed(), ?left, "a huge circuit is saved");
         Ok(if is_final {
-            Ending::Final(cost, stored)
+            Ending::Final(result.cost, result.files)
         } else {
-            Ending::Stale(cost, stored)
+            Ending::Stale(result.cost, result.files)
         })
     }
 }
@@ -371,8 +375,11 @@ fn fitting(tenure: &Tenure, brief: &Brief, gates: u64) -> anyhow::Result<u64> {
     let fitting = (nodes * node_bytes).saturating_sub(replicas * own_bytes) / piece_bytes;
     anyhow::ensure!(
         fitting > 0 || brief.circuit.split.is_some(),
-        "it would not fit in memory: beside its owner, a piece of it needs {} MiB",
-        piece_bytes >> 20
+        anyhow::anyhow!(
+            "it would not fit in memory: beside its owner, a piece of it needs {} MiB",
+            piece_bytes >> 20
+        )
+        .context(NodeFault::Memory)
     );
     Ok(fitting)
 }

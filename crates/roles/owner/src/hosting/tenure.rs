@@ -17,10 +17,13 @@ use tokio::time::{sleep, timeout};
 use super::Node;
 use super::crashes::{Deaths, Marks};
 use super::intake::{Dossier, JobCache};
+use super::postponing::Postponed;
 use super::results::Work;
 use super::schedule::{self, Load};
 use super::splitting::Splitting;
 use super::trials::round_trip_to;
+pub(super) use super::troubles::NodeFault;
+use super::troubles::is_trouble;
 use crate::owner::{Moments, RETRY, commit};
 
 /// A circuit's epoch rises with its upload, and with its first owner.
@@ -29,27 +32,21 @@ pub(super) const FIRST_EPOCH: u32 = 2;
 pub(super) const GRACE_MS: u64 = 1_500;
 /// What one that is stopped gets at most, since its steward may have to be replaced. Without a fault it ends at once.
 pub(super) const STOPPING_MS: u64 = 7_000;
-/// What is out of reach for this long, and past the deadline, counts as lost. An ending is for good, so
-/// machines have time to start again.
-const LOST_AFTER: Duration = Duration::from_secs(600);
+/// How long the copy of an ending is tried for.
+const COPYING: Duration = Duration::from_secs(600);
 /// How long a deposed owner keeps its memory to save a copy. Its files may need a successor first.
 const PARTING: Duration = Duration::from_secs(120);
-/// The pause before an owner whose node fails it gives its circuit up. It may get it again.
+/// The pause before an owner that another decision has overtaken gives its circuit up. It may get it again.
 const RESIGNING: Duration = Duration::from_secs(1);
 /// Control takes no longer reason for a failure.
 const MAX_REASON_BYTES: usize = 1_000;
 /// Moments that have moved by less are left as they are.
 const LEAST_CHANGE: Duration = Duration::from_millis(50);
 
-/// Says of an error that this node is the cause, so that another may do better.
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub(super) enum NodeFault {
-    #[error("its owner's disk has failed")]
-    Disk,
-    #[error("its owner's node is short of memory")]
-    Memory,
-    #[error("its owner cannot check what earlier ones have")]
-    Check,
+/// As much of `cause` as control takes.
+fn reason(cause: &anyhow::Error) -> String {
+    let reason = format!("{cause:#}");
+    reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()
 }
 
 /// See the module.
@@ -61,6 +58,8 @@ pub(super) struct Tenure {
     pub is_stopped: AtomicBool,
     /// Whether its deadline is that of a stopped job.
     pub is_interrupted: AtomicBool,
+    /// Whether the last attempt that it has [insisted](Tenure::insist) on has failed.
+    pub waits_for_store: AtomicBool,
     pub moments: watch::Sender<Moments>,
     load: Mutex<Load>,
     files: OnceLock<FileGroup>,
@@ -84,6 +83,7 @@ impl Tenure {
             fence,
             is_stopped: AtomicBool::new(false),
             is_interrupted: AtomicBool::new(false),
+            waits_for_store: AtomicBool::new(false),
             moments: watch::Sender::new(Moments {
                 search_end: due,
                 settled_by: due,
@@ -220,27 +220,26 @@ impl Tenure {
         });
     }
 
-    /// Repeats `attempt` for as long as the store may yet answer it.
+    /// Repeats `attempt` for as long as the store may yet answer it, and the group of its files is not lost.
     pub async fn insist<T, E: Into<anyhow::Error>, F: Future<Output = Result<T, E>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> anyhow::Result<T> {
-        let mut first_failure = None;
+        let mut has_failed = false;
         loop {
-            let cause = match attempt().await {
+            let outcome = attempt().await;
+            self.waits_for_store.store(outcome.is_err(), Relaxed);
+            let cause = match outcome {
                 Ok(value) => return Ok(value),
                 Err(cause) => cause.into(),
             };
             if cause.downcast_ref().is_none_or(Error::is_permanent) {
                 return Err(cause);
             }
-            let since = first_failure.get_or_insert_with(|| {
+            if !std::mem::replace(&mut has_failed, true) {
                 tracing::warn!(circuit = ?self.fence.circuit, "an owner waits for the store: {cause:#}");
-                Instant::now()
-            });
-            if since.elapsed() >= LOST_AFTER && self.time_left().is_zero() {
-                return Err(cause);
             }
+            self.require_files().await?;
             sleep(RETRY).await;
         }
     }
@@ -252,37 +251,38 @@ impl Tenure {
         if let Some(work) = self.work.lock().take() {
             work.discard();
         }
-        let ending =
-            match outcome.unwrap_or_else(|panic| Err(anyhow!("a bug in its owner: {panic}"))) {
-                Ok(ending) => ending,
-                // The next orders say the same.
-                Err(cause)
-                    if matches!(
-                        cause.downcast_ref(),
-                        Some(Refusal::Finished | Refusal::NoSuchJob)
-                    ) =>
-                {
-                    return;
-                }
-                Err(cause) if self.may_another_succeed(&cause) => {
-                    tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
-                    sleep(RESIGNING).await;
-                    return drop(commit(&self.node.client, Command::Resign(self.fence)).await);
-                }
-                Err(cause) => {
-                    let reason = format!("{cause:#}");
-                    Ending::Failed(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into())
-                }
-            };
+        let ending = match outcome
+            .unwrap_or_else(|panic| Err(anyhow!("a bug in its owner: {panic}")))
+        {
+            Ok(ending) => ending,
+            // The next orders say the same.
+            Err(cause)
+                if matches!(
+                    cause.downcast_ref(),
+                    Some(Refusal::Finished | Refusal::NoSuchJob)
+                ) =>
+            {
+                return;
+            }
+            Err(ref cause) if let Some(Postponed(groups)) = cause.downcast_ref() => {
+                tracing::warn!(circuit = ?self.fence.circuit, "a circuit is postponed: {cause:#}");
+                let postpone = Command::Postpone(self.fence, groups.clone());
+                return drop(commit(&self.node.client, postpone).await);
+            }
+            Err(cause) if is_trouble(&cause) => {
+                tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
+                let decline = Command::Decline(self.fence, reason(&cause));
+                return drop(commit(&self.node.client, decline).await);
+            }
+            Err(cause) if cause.downcast_ref() == Some(&Refusal::Superseded) => {
+                tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
+                sleep(RESIGNING).await;
+                return drop(commit(&self.node.client, Command::Resign(self.fence)).await);
+            }
+            Err(cause) => Ending::Failed(reason(&cause)),
+        };
         // The orders that follow `Finish` end this task, and the copy must be saved all the same.
         spawn(self.finish(ending));
-    }
-
-    pub fn may_another_succeed(&self, cause: &anyhow::Error) -> bool {
-        let is_in_time =
-            self.now_ms() < self.due_ms().saturating_add(LOST_AFTER.as_millis() as u64);
-        is_in_time
-            && (cause.is::<NodeFault>() || cause.downcast_ref() == Some(&Refusal::Superseded))
     }
 
     async fn see_through(self: Arc<Self>) -> anyhow::Result<Ending> {
@@ -297,20 +297,27 @@ impl Tenure {
         let is_successor = epoch > FIRST_EPOCH;
         let mut inherited = None;
         if is_successor {
-            let notes = self.insist(|| files.notes()).await?;
+            let notes = self.insist(|| files.notes());
+            let notes = self.unless_postponed(stored.group, notes).await?;
             inherited = Notes::from_iter(notes.clone())
                 .circuits
                 .remove(&circuit.place)
                 .and_then(|it| it.best);
+            // An owner that is cut off ends on its side, while a successor of it or of a group takes diffs on the other.
+            let is_rival = |it: &Note| matches!(it, Note::Owner(place, owner) if *place == circuit.place && owner.epoch != epoch);
+            let has_weighed_all =
+                brief.absences.is_empty() && notes.iter().filter(|it| is_rival(it)).count() <= 1;
             let will_do = |it: &SavedResult| {
-                it.is_last && brief.circuit.promised().is_none_or(|cost| it.cost <= cost)
+                let is_as_promised = brief.circuit.promised().is_none_or(|cost| it.cost <= cost);
+                it.is_last && has_weighed_all && is_as_promised
             };
             if let Some(saved) = inherited.filter(will_do) {
                 return Ok(Ending::Final(saved.cost, saved.files));
             }
             Deaths::of(&notes, circuit.place).wait_out(&self).await?;
         }
-        let manifest = self.insist(|| files.input(stored.manifest)).await?;
+        let manifest = self.insist(|| files.input(stored.manifest));
+        let manifest = self.unless_postponed(stored.group, manifest).await?;
         let (path, marks) = (
             manifest.path.clone(),
             Marks::new(is_successor.then(|| files.clone()), &self),
@@ -323,11 +330,10 @@ impl Tenure {
             marks,
             inherited,
         };
-        let (recipe, began) = (
-            self.recipe(&dossier).await.context(path.clone())?,
-            Instant::now(),
-        );
-        let lowered = Box::pin(self.lower(&dossier, &recipe))
+        let recipe = self.unless_postponed(stored.group, self.recipe(&dossier));
+        let (recipe, began) = (recipe.await.context(path.clone())?, Instant::now());
+        let lowered = Box::pin(self.lower(&dossier, &recipe));
+        let lowered = (self.unless_postponed(stored.group, lowered))
             .await
             .context(path.clone())?;
         if lowered.input.is_huge() {
@@ -401,7 +407,7 @@ impl Tenure {
                 };
                 let note = Note::Finish(self.fence.circuit.place, ending);
                 let _a_client_copies_it_too =
-                    timeout(LOST_AFTER, self.insist(|| files.save_note(&note))).await;
+                    timeout(COPYING, self.insist(|| files.save_note(&note))).await;
             }
             Err(Refusal::Superseded | Refusal::Finished | Refusal::NoSuchJob) => {}
             Err(refusal) => {

@@ -82,7 +82,7 @@ impl Salvage<'_> {
         following.replay(&piece.rounds, piece.best.as_ref()).await?;
         following.glance_at_all().await;
         if piece.best.is_none() {
-            following.look_at_all().await;
+            let _it_is_marked_incomplete = following.look_at_all().await;
         }
         following.end_at(&[]).await?;
         block_in_place(|| {

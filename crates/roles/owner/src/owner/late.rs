@@ -9,17 +9,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use regraft_check::{DiffIx, Ledger, MemoryShelf};
 use regraft_diff::{Diff, DiffId, GateId, Placed, Rewrite, RewriteId};
+use regraft_node::{Error, Vouched};
 use regraft_runtime::collections::{HashMap, HashSet};
+use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
-use regraft_store::Batch;
+use regraft_store::{Batch, GroupId, Refusal};
 use tokio::time::{sleep, timeout, timeout_at};
 
+use crate::blocking::side_by_side;
 use crate::following::Following;
 use crate::line::{Line, PickedDiffs, Region};
 use crate::weighing::drain;
@@ -30,9 +34,34 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const LOOK_GAP: Duration = Duration::from_secs(1);
 const REWRITES_AT_ONCE: usize = 32;
 
-/// A task for each ended region that may yet have more than has been carried on.
-#[derive(Default)]
+/// The ended regions that may have more than has been carried on. Clones share them.
+#[derive(Clone, Default)]
+pub(super) struct Unsettled {
+    regions: Arc<Mutex<BTreeMap<GroupId, Ended>>>,
+    /// Whether some of their gain has come after the searched regions were halted.
+    has_come_too_late: Arc<AtomicBool>,
+}
+
+impl Unsettled {
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.regions.lock().keys().copied().collect()
+    }
+
+    pub fn has_come_too_late(&self) -> bool {
+        self.has_come_too_late.load(Relaxed)
+    }
+
+    /// Returns once those of these `groups` can have no more.
+    pub async fn settle(&self, groups: &[GroupId]) {
+        let find = |group| self.regions.lock().get(group).cloned();
+        let runs = groups.iter().filter_map(find);
+        side_by_side(Vec::from_iter(runs.map(|it| it.run(self.clone())))).await;
+    }
+}
+
+/// A task for each [`Unsettled`] region.
 pub(super) struct LateGain {
+    unsettled: Unsettled,
     /// By the numbers of their rounds.
     tasks: BTreeMap<u32, JoinSet<()>>,
     /// When the latest have had their time.
@@ -40,6 +69,14 @@ pub(super) struct LateGain {
 }
 
 impl LateGain {
+    pub fn new(unsettled: Unsettled) -> Self {
+        Self {
+            unsettled,
+            tasks: BTreeMap::new(),
+            due: None,
+        }
+    }
+
     /// Begins to carry on what an ended `line` has beyond the diffs that were `picked` of each region.
     pub fn collect(&mut self, following: &Following, line: Arc<Line>, picked: &[PickedDiffs]) {
         let regions = line.regions.iter().enumerate().filter(|_| line.rounds > 0);
@@ -50,7 +87,8 @@ impl LateGain {
                 region: region.clone(),
                 picked: picked.get(place).cloned().unwrap_or_default(),
             };
-            ended.run()
+            (self.unsettled.regions.lock()).insert(region.spec().id, ended.clone());
+            ended.run(self.unsettled.clone())
         });
         self.tasks.insert(line.rounds, tasks.collect());
         self.due = Some(Instant::now() + PATIENCE);
@@ -89,6 +127,7 @@ enum Source {
 }
 
 /// One region of a `line` that a round has ended.
+#[derive(Clone)]
 struct Ended {
     following: Following,
     line: Arc<Line>,
@@ -98,7 +137,7 @@ struct Ended {
 
 impl Ended {
     /// Returns once the region can have no more.
-    async fn run(self) {
+    async fn run(self, unsettled: Unsettled) {
         let Following {
             client,
             checked,
@@ -113,24 +152,31 @@ impl Ended {
                 .is_ok();
             let (saved, is_whole) = tokio::join!(self.saved_diffs(), self.is_whole());
             // Logs may have been merged since it was drained.
-            let is_drained = is_drained
-                && timeout(PATIENCE, drain(client, spec, Duration::MAX))
-                    .await
-                    .is_ok();
-            let is_vouched = self.following.look(&self.region).await.unwrap_or(false);
+            let mut vouched = Vouched::ByMinority;
+            if is_drained {
+                let drained = timeout(PATIENCE, drain(client, spec, Duration::MAX)).await;
+                vouched = drained.unwrap_or(vouched);
+            }
+            let looked = self.following.look(&self.region).await;
+            vouched = vouched.min(looked.unwrap_or(Vouched::ByMinority));
             checked.offer(&self.line);
             self.following.show_cost();
             let best = self.region.best();
             if best != carried {
                 match self.carry().await {
                     Ok(()) => carried = best,
+                    Err(cause) if cause.downcast_ref() == Some(&Error::from(Refusal::Halted)) => {
+                        unsettled.has_come_too_late.store(true, Relaxed);
+                        carried = best;
+                    }
                     Err(cause) => {
                         tracing::debug!(group = %spec.id, "cannot carry late gain yet: {cause:#}")
                     }
                 }
             }
-            let is_level = is_drained && is_vouched && carried == best;
-            if is_level && is_whole {
+            let is_level = vouched > Vouched::ByMinority && carried == best;
+            if is_level && is_whole && vouched == Vouched::ByAll {
+                unsettled.regions.lock().remove(&spec.id);
                 return;
             }
             sleep(LOOK_GAP).await;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use regraft_job::protocol::Tally;
+use regraft_node::Vouched;
 use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
@@ -60,7 +61,9 @@ impl Owner {
             let tallies = tallies.await;
             // Gain that is only yet to be saved or checked must not pass for none.
             let is_searched = |it: &Vec<Tally>| it.iter().any(|it| it.experience.is_some());
-            if tallies.iter().all(is_searched) && following.look_at_all().await {
+            if tallies.iter().all(is_searched)
+                && following.look_at_all().await > Vouched::ByMinority
+            {
                 let (cost, seconds) = (checked.cost(), following.search_seconds());
                 if returns.has_fallen((seconds, cost.two_qubit), cost.gates as usize, min_gain) {
                     return;

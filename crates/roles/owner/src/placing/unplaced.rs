@@ -9,6 +9,7 @@ use regraft_circuit::{Coupling, Held};
 use regraft_qasm::Frame;
 
 use crate::depth::MaxDepth;
+use crate::lowering::held_in;
 use crate::original::Original;
 use crate::placement::{ChosenLayout, Placement};
 use crate::recipe::Recipe;
@@ -31,6 +32,8 @@ pub(crate) struct Unplaced {
     pub(super) fit: Fit,
     /// The factor of its own depth that a placed circuit may reach, even past its input's bound.
     max_depth: MaxDepth,
+    /// As in its [`Recipe`].
+    is_of_0_4_0: bool,
 }
 
 impl Unplaced {
@@ -66,6 +69,7 @@ impl Unplaced {
             map,
             fit,
             max_depth,
+            is_of_0_4_0: recipe.is_of_0_4_0,
         }
     }
 
@@ -94,7 +98,7 @@ impl Unplaced {
         }
         (self.map.iter()).try_for_each(|map| check_placed(map, &program))?;
         let held = (!input.held.is_empty() && placement.only_moves_qubits)
-            .then(|| program.syndrome_extraction(checker.library().gate_set()))
+            .then(|| held_in(&program, checker.library().gate_set(), self.is_of_0_4_0))
             .filter(|it| it.len() == input.held.len());
         ensure!(
             input.held.is_empty() || held.is_some() || may_release,
@@ -144,12 +148,13 @@ impl Unplaced {
     /// The input with no qubit moved, held to the directions of its map. Fails if it is not on that.
     pub fn where_it_lies(self) -> anyhow::Result<Original> {
         let (fit, map, max_depth) = (self.fit, self.map.clone(), self.max_depth);
+        let has_begun = self.is_of_0_4_0;
         ensure!(fit != Fit::Off, "it does not lie on the map's pairs");
         let Some(map) = map.filter(|_| fit == Fit::Against) else {
             return Ok(self.into_input());
         };
         let mut turned = self.into_input().turned_to(&map);
-        turned.depth = max_depth.limit(&turned).context("it cannot be turned")?;
+        (turned.bound_depth(max_depth, has_begun)).context("it cannot be turned")?;
         Ok(turned)
     }
 }

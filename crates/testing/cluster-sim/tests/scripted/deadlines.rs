@@ -221,7 +221,7 @@ fn a_punctual_client_does_not_wait_past_its_time_for_gain_that_is_out_of_reach()
 }
 
 #[test]
-fn a_region_that_cannot_save_from_before_the_middle_is_a_fault_though_its_result_is_final() {
+fn a_region_that_cannot_save_from_before_the_middle_is_a_fault_and_is_final_once_it_can() {
     run(1, 12, async |script| {
         let strike = async {
             let circuit = script.until(|it| !it.regions.is_empty()).await;
@@ -239,8 +239,12 @@ fn a_region_that_cannot_save_from_before_the_middle_is_a_fault_though_its_result
         let (report, ()) = tokio::try_join!(script.optimize(TIME_S, 1), strike)?;
         let written = &report.circuits[0];
         let fault = written.fault.clone().unwrap_or_default();
-        assert!(!written.stale, "the files have lost their majority too");
+        assert!(written.stale && written.after.cost() < written.before.cost());
         assert!(fault.contains("too few replicas can save"), "{fault}");
+        script.set_paused(&Vec::from_iter(0..script.nodes), false);
+        let last = crate::absences::ending(&script).await?;
+        assert!(!last.stale && !last.incomplete, "{last:?}");
+        assert!(last.after.cost() <= written.after.cost());
         Ok(())
     });
 }

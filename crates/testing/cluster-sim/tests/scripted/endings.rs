@@ -8,6 +8,7 @@ use regraft_report::CircuitReport;
 use regraft_store::{Batch, Request, Response};
 use tokio::time::{sleep, sleep_until};
 
+use crate::absences::expect_postponed;
 use crate::script::{JOB, Script, run, seconds};
 
 /// Submits a job that no worker searches. Returns its circuit once that is open, its group, and diffs that gain in it.
@@ -52,11 +53,19 @@ async fn save_at_the_end(
         assert!(matches!(saved.await?, Response::Saved(_)));
     }
     script.set_paused(after, true);
-    script.until(|it| it.ending.is_some()).await;
-    let (_, job) = client.control().job(JOB).await?;
-    let took_ms = job.finished_ms.unwrap() - job.submitted_ms;
-    assert!(took_ms as f64 <= 1e3 * time_s, "it took {took_ms} ms");
+    if silent.len() < 3 {
+        script.until(|it| it.ending.is_some()).await;
+        let (_, job) = client.control().job(JOB).await?;
+        let took_ms = job.finished_ms.unwrap() - job.submitted_ms;
+        assert!(took_ms as f64 <= 1e3 * time_s, "it took {took_ms} ms");
+    } else {
+        let due_ms = client.control().job(JOB).await?.1.deadline_ms();
+        sleep_until(client.control().instant_of(due_ms)).await;
+        assert!(script.fetch_now("on time").await?.circuits[0].stale);
+        expect_postponed(script).await?;
+    }
     script.set_paused(&nodes, false);
+    script.until(|it| it.ending.is_some()).await;
     let result = script.fetch().await?.circuits.remove(0);
     assert!(!result.stale, "{result:?}");
     Ok(result)
@@ -90,10 +99,10 @@ fn diffs_that_are_saved_while_their_steward_is_silent_at_the_end_are_in_the_resu
 }
 
 #[test]
-fn a_result_says_that_it_may_lack_the_diffs_of_a_group_that_has_lost_its_majority() {
+fn a_result_waits_for_the_diffs_of_a_group_that_has_lost_its_majority() {
     run(1, 12, async |script| {
         let result = save_at_the_end(&script, 10.0, [0, 3]).await?;
-        assert!(result.incomplete, "{result:?}");
+        assert!(has_gained(&result) && !result.incomplete, "{result:?}");
         Ok(())
     });
 }

@@ -1,5 +1,6 @@
 //! Simulated clusters in which a chosen fault strikes at a chosen moment.
 
+mod absences;
 mod cuts;
 mod deadlines;
 mod deletions;
@@ -14,5 +15,7 @@ mod progress;
 mod reads;
 mod saves;
 mod script;
+mod shown;
 mod strays;
+mod whole_logs;
 mod workers;

@@ -102,6 +102,15 @@ async fn node(cluster: Cluster, member: Member, disk: PathBuf) -> Result<()> {
 
 /// Runs `script` beside so many storing `nodes`.
 pub fn run(seed: u64, nodes: usize, script: impl AsyncFn(Script) -> Result<()> + Copy + 'static) {
+    run_repairing_after(seconds(20.0), (seed, nodes), script);
+}
+
+/// The same, with this `patience` for nodes that are down.
+pub fn run_repairing_after(
+    patience: Duration,
+    (seed, nodes): (u64, usize),
+    script: impl AsyncFn(Script) -> Result<()> + Copy + 'static,
+) {
     let mut world = World::new(seed, seconds(0.005)).unwrap();
     write_quick_keys(world.shared_folder()).unwrap();
     let member = |number| Member {
@@ -120,7 +129,7 @@ pub fn run(seed: u64, nodes: usize, script: impl AsyncFn(Script) -> Result<()> +
         false,
     )
     .unwrap()
-    .repairing_after(Some(seconds(20.0)));
+    .repairing_after(Some(patience));
     cluster.write().unwrap();
     let hardware = Hardware {
         tries_per_ms: 2,
@@ -292,6 +301,11 @@ impl Script {
     pub fn with_circuit(self, circuit: regraft_circuit::Circuit) -> Self {
         let circuit = Some(circuit);
         Self { circuit, ..self }
+    }
+
+    /// Of a file on the client's disk.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.disk.join(name)
     }
 
     /// Writes the one circuit of the job.

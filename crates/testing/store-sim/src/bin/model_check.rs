@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use regraft_store_sim::model::{Bounds, Reseating, Straggler};
+use regraft_store_sim::model::{Bounds, Reseating, Straggler, Volunteering};
 use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
 
 /// Checks saving, catch-up and reading the best, exhaustively.
@@ -32,12 +32,18 @@ struct Args {
     /// How often a seat moves to another node, while its former holder runs on.
     #[arg(long, conflicts_with_all = ["blackout", "late", "no_read"])]
     moves: Option<u8>,
+    /// Let a recovery raise every generation.
+    #[arg(long, requires = "moves")]
+    recovery: bool,
     /// Take random walks for so many seconds, for bounds that are too large to explore.
     #[arg(long)]
     sample: Option<u64>,
     /// Instead: a blackout after the save, with replicas going on stale in any order.
     #[arg(long, exclusive = true)]
     straggler: bool,
+    /// Instead: five holders that pass for new disks, and go on from one that volunteers.
+    #[arg(long, exclusive = true)]
+    volunteers: bool,
 }
 
 fn main() -> std::io::Result<()> {
@@ -45,10 +51,20 @@ fn main() -> std::io::Result<()> {
     if args.straggler {
         return check(Straggler::default(), None);
     }
+    if args.volunteers {
+        return check(
+            Volunteering {
+                restarts: true,
+                mistake: None,
+            },
+            None,
+        );
+    }
     if let Some(moves) = args.moves {
         let mut bounds = Reseating::default();
         (bounds.moves, bounds.restarts) = (moves, args.restarts);
         (bounds.quick, bounds.impatient) = (args.quick, args.impatient);
+        bounds.recovers = args.recovery;
         return check(bounds, args.sample);
     }
     let mut bounds = Bounds::default();

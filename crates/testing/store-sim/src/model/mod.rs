@@ -12,6 +12,7 @@ pub mod reseating;
 mod straggler;
 mod succession;
 mod symmetry;
+pub mod volunteering;
 
 use std::cmp::Reverse;
 
@@ -24,6 +25,7 @@ use stateright::{Model, Property};
 pub use self::reseating::Reseating;
 pub use self::straggler::Straggler;
 pub use self::succession::Succession;
+pub use self::volunteering::Volunteering;
 
 const REPLICAS: usize = 5;
 const DECIDER: usize = 0;

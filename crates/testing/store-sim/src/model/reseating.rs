@@ -4,13 +4,19 @@
 //! decides, lets others copy from it, and restarts with any disk, which costs none of the two
 //! losses. Anyone may talk to any holder of a seat. A restarted node knows only its own generation,
 //! unless control confirms the seats. Every holder of seat 0 decides whether the record is saved.
+//!
+//! A recovery raises every generation. Each current holder follows it at any later time, even after a
+//! peer's word of it has stopped the replica, and goes on where that stood.
 
 use itertools::Itertools;
 use regraft_store::protocol::{EntryId, Roster, Stream, Vector};
-use regraft_store::{BestAnswer, BestRead, Generations, Machines, Seat, StartId, quorum};
+use regraft_store::{BestAnswer, BestRead, Generations, Machines, Seat, Standing, StartId, quorum};
 use stateright::{Model, Property};
 
 use super::{DECIDER, Fate, MAX_LOST_DISKS, RECORD, REPLICAS, first_start, founding, roster};
+
+/// What a recovery adds to every generation.
+const STRIDE: u32 = 100;
 
 /// How much may happen in one run, and the rules that control follows.
 #[derive(Debug, Clone, Copy, Default)]
@@ -24,6 +30,10 @@ pub struct Reseating {
     /// Whether replicas go on as soon as they have copied from all peers but one. A new holder does
     /// so only if it has once caught up.
     pub impatient: bool,
+    /// Whether there is a recovery.
+    pub recovers: bool,
+    /// A mistake of a node: after a recovery, a stale replica goes on as one that has caught up.
+    pub promotes_stale: bool,
     /// A mistake of control: it moves a seat while two others are not whole.
     pub moves_a_third: bool,
     /// Another mistake: a new holder goes on stale like any replica, and control then counts it as whole.
@@ -40,6 +50,10 @@ pub enum Action {
     Move(Seat),
     /// A process restarts, and control confirms the seats to it or is away.
     Restart(usize, Fate, bool),
+    /// Control raises every generation.
+    Recover,
+    /// A current holder has orders that say so.
+    Follow(usize),
     /// The first, which is catching up, tells the second of its start and copies from it.
     Ask(usize, usize),
     /// It asks each of these twice.
@@ -56,6 +70,8 @@ struct Process {
     /// Its own generation, and 0 for the other seats.
     assignment: Generations,
     has_caught_up: bool,
+    /// How it stood when it heard that its seat has a later generation.
+    last_standing: Option<Standing>,
     /// What it knew when it told a read, begun after the save, that it holds nothing.
     denial: Option<Generations>,
 }
@@ -103,7 +119,26 @@ impl State {
     }
 
     fn is_current(&self, process: &Process) -> bool {
-        process.assignment.of(process.seat()) == self.generations.of(process.seat())
+        let seat = process.seat();
+        process.assignment.of(seat) % STRIDE == self.generations.of(seat) % STRIDE
+    }
+
+    fn is_recovered(&self) -> bool {
+        self.generations.of(Seat(0)) >= STRIDE
+    }
+
+    fn follow(&mut self, at: usize, bounds: &Reseating) {
+        let process = &mut self.processes[at];
+        let standing = match process.last_standing.unwrap_or(process.roster.standing()) {
+            Standing::Stale if bounds.promotes_stale => Standing::CaughtUp,
+            standing => standing,
+        };
+        let held = process.roster.held().clone();
+        process.assignment.0[process.seat().index()] += STRIDE;
+        self.start(at, Fate::Kept, true, bounds);
+        let roster = &mut self.processes[at].roster;
+        roster.carry_on(standing, &held);
+        roster.synced(false);
     }
 
     fn holders(&self) -> impl Iterator<Item = &Process> {
@@ -116,8 +151,9 @@ impl State {
         self.starts[seat.index()] += 1;
         let (process, start) = (&mut self.processes[at], self.starts[seat.index()]);
         let (old, start) = (process.roster.clone(), StartId(start.into()));
+        let was_new = process.last_standing.take() == Some(Standing::New) || old.status().is_new;
         let (held, logged, is_new) = match fate {
-            Fate::Kept => (old.held().clone(), old.generations(), old.status().is_new),
+            Fate::Kept => (old.held().clone(), old.generations(), was_new),
             Fate::Wiped => (Vector::default(), Generations::default(), true),
             Fate::RolledBack => (founding(), Generations::default(), !process.has_caught_up),
         };
@@ -181,7 +217,10 @@ impl State {
             let (process, status) = (&mut self.processes[at], old.status());
             process.has_caught_up |= status.caught_up && !old.is_replaced();
             let is_whole = status.caught_up || (bounds.rushes_new_holders && status.acknowledges);
-            self.lost[process.seat().index()] &= !(is_current && is_whole);
+            self.lost[process.seat().index()] &= !(is_current && is_whole && !old.is_replaced());
+            if old.is_replaced() && is_current {
+                process.last_standing.get_or_insert(old.standing());
+            }
             if old.is_replaced() || (status.caught_up && (self.saved || !decides(process))) {
                 process.open(old.me(), old.held().clone(), old.generations());
                 process.roster.found();
@@ -254,6 +293,7 @@ impl Model for Reseating {
             roster: roster(first_start(seat), founding(), true),
             assignment: Generations::default(),
             has_caught_up: true,
+            last_standing: None,
             denial: None,
         };
         let mut state = State {
@@ -270,6 +310,13 @@ impl Model for Reseating {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.faults(state, actions);
+        if state.is_recovered() {
+            let is_due =
+                |it: &Process| state.is_current(it) && it.assignment.of(it.seat()) < STRIDE;
+            actions.extend(state.processes.iter().positions(is_due).map(Action::Follow));
+        } else if self.recovers {
+            actions.push(Action::Recover);
+        }
         let running =
             || (state.processes.iter().enumerate()).filter(|(_, it)| !it.roster.is_replaced());
         for (at, process) in running() {
@@ -308,9 +355,9 @@ impl Model for Reseating {
         match action {
             Action::Move(seat) => {
                 let mut process = next.holders().find(|it| it.seat() == seat)?.clone();
-                (process.assignment, process.denial) = (process.assignment.with_moved(seat), None);
-                process.has_caught_up = false;
                 next.generations = next.generations.with_moved(seat);
+                process.assignment.0[seat.index()] = next.generations.of(seat);
+                (process.has_caught_up, process.denial) = (false, None);
                 next.processes.push(process);
                 next.start(state.processes.len(), Fate::Wiped, true, self);
             }
@@ -318,6 +365,8 @@ impl Model for Reseating {
                 next.restarts += 1;
                 next.start(at, fate, is_confirmed, self);
             }
+            Action::Recover => next.generations.0 = next.generations.0.map(|it| it + STRIDE),
+            Action::Follow(at) => next.follow(at, self),
             Action::Ask(asker, peer) => next.ask(asker, peer),
             Action::CatchUp(asker, peers) => {
                 (peers.iter().chain(&peers)).for_each(|&peer| next.ask(asker, peer));
@@ -356,6 +405,7 @@ impl Model for Reseating {
                 |bounds: &Self, state: &State| {
                     state.saved
                         && (state.moves(), state.restarts) == (bounds.moves, bounds.restarts)
+                        && state.is_recovered() == bounds.recovers
                         && state.holders().all(|it| it.roster.status().caught_up)
                 },
             ),

@@ -3,20 +3,36 @@
 //!
 //! If all of a group's disks go back to one moment, its replicas agree, and so look whole. Only control can tell.
 
+use regraft_circuit::Cost;
 use regraft_control::{CircuitId, Ending, Kind, Seating};
 use regraft_node::Client;
 use regraft_owner::Picks;
 
 use super::{Reading, final_picks, in_time};
 
-/// Whether `saved` is no worse than the mark of `group`, which is no worse than that from now on.
-pub(super) async fn uphold(client: &Client, group: &Seating, saved: &Reading) -> bool {
-    let Ok((_, job)) = in_time(client, client.control().job(&group.job_id)).await else {
-        return false;
-    };
-    let mark = Reading {
+/// The mark of `group`, unless control is silent.
+async fn mark_of(client: &Client, group: &Seating) -> Option<Reading> {
+    let (_, job) = (in_time(client, client.control().job(&group.job_id)).await).ok()?;
+    Some(Reading {
         cost: job.attested.get(&group.group).copied().flatten(),
         ..Reading::default()
+    })
+}
+
+/// The mark of `group`, if control tells of one that `saved` falls short of.
+pub(in crate::remote) async fn missed_mark(
+    client: &Client,
+    group: &Seating,
+    saved: &Reading,
+) -> Option<Cost> {
+    let mark = mark_of(client, group).await?;
+    mark.cost.filter(|_| mark.beats(saved))
+}
+
+/// Whether `saved` is no worse than the mark of `group`, which is no worse than that from now on.
+pub(super) async fn uphold(client: &Client, group: &Seating, saved: &Reading) -> bool {
+    let Some(mark) = mark_of(client, group).await else {
+        return false;
     };
     match saved.beats(&mark) {
         true => client.attest(group.group, saved.cost).await.is_ok(),

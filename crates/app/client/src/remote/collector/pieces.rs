@@ -13,10 +13,10 @@ use regraft_files::{Staged, create_folder};
 use regraft_job::stored::{CircuitNotes, InputManifest};
 use regraft_node::Client;
 use regraft_owner::huge::{Row, Salvage};
-use regraft_owner::lower;
-use regraft_report::Part;
+use regraft_owner::{attachments_of, lower};
 use regraft_runtime::task::block_in_place;
 
+use super::recording::{Draft, Record};
 use super::{Collector, Downloaded, Wanted};
 use crate::remote::control::answer;
 
@@ -42,26 +42,24 @@ impl Pieces<'_> {
 }
 
 impl Collector {
-    /// Writes what the `pieces` of a circuit have so far. It is `wanted` for the stored `input`.
+    /// Joins what the `pieces` of a circuit have so far. It is `wanted` for the stored `input`.
     pub(in crate::remote) async fn join_pieces(
-        self: &Arc<Self>,
+        &self,
         (pieces, split): (Pieces<'_>, &Split),
         wanted: &Wanted,
         input: InputManifest,
-    ) -> anyhow::Result<Part> {
+    ) -> anyhow::Result<Draft<'_>> {
         let (slot, [path, proof_path]) = (self.slot().await, self.paths(&wanted.name)?);
-        let mut recipe = self.recipe(&wanted.group, &input).await?;
+        let recipe = self.recipe(&wanted.group, &input).await?;
         let turn = self.turns.take(Some(recipe.max_whole() as u64)).await;
         let text = (wanted.group.spool(&input.text, self.resources.out.path())).await?;
-        let mut row = block_in_place(|| {
+        let (original, mut row) = block_in_place(|| {
             let lowered = lower(text, &recipe, &self.libraries, |text, gates| {
                 recipe.read(text, gates)
             })?;
-            Row::new(
-                lowered.keep_in_place(&recipe)?.input.into(),
-                split.count as usize,
-                recipe.seed,
-            )
+            let original = Arc::new(lowered.keep_in_place(&recipe)?.input);
+            let row = Row::new(original.clone(), split.count as usize, recipe.seed)?;
+            anyhow::Ok((original, row))
         })?;
         create_folder(path.parent().expect("it is in the output folder"))?;
         let mut proof = Staged::new(&proof_path);
@@ -73,10 +71,13 @@ impl Collector {
             proof = Staged::new(&proof_path);
         }
         proof.append(|out| Ok(out.write_all(&written.proof)?))?;
-        drop(turn);
+        let attachments = block_in_place(|| attachments_of(&original, &written.figures))?;
+        drop((original, turn));
 
         part.circuit.fault = lack.map(|it| format!("a piece's best is out of reach: {it:#}"));
-        recipe.coupling = wanted.coupling.clone().unwrap_or(recipe.coupling);
+        part.circuit.stale = true;
+        let cost = written.figures.after.cost();
+        let record = Record::new(input.text.hash, &part, cost, attachments);
         let files = Downloaded {
             gain: Default::default(),
             part,
@@ -90,7 +91,7 @@ impl Collector {
             metered: self.meter.begin(),
             _slot: slot,
         };
-        self.install(wanted, files).await
+        Ok(Draft { files, record })
     }
 
     /// Repeats what the owner does to its `row`, and adds the way to `proof`. Returns why a piece is left as it

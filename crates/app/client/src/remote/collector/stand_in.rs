@@ -10,13 +10,16 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::FutureExt;
 use futures_util::future::{join_all, select_ok};
+use regraft_circuit::Cost;
 use regraft_control::{Best, Round, Seating};
-use regraft_node::{Client, GroupSpec};
+use regraft_job::stored::InputManifest;
+use regraft_node::{Client, GroupSpec, Vouched};
+use regraft_owner::blocking::work_on;
 use regraft_owner::carrying::{batches_of, take_batch};
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{
-    CheckedCircuit, ChosenLayout, Following, Limit, Placing, Precedent, Recipe, Room, lower_after,
-    read_whole,
+    CheckedCircuit, ChosenLayout, Figures, Following, Limit, Pair, Placing, Precedent, Recipe,
+    Room, attachments_of, lower_after, read_whole,
 };
 use regraft_report::{Part, StopReason};
 use regraft_rules::LibraryId;
@@ -25,12 +28,14 @@ use regraft_runtime::thread::Pool;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
-use super::Collector;
+use super::recording::{Draft, Record};
+use super::{Collector, Downloaded};
 use crate::destination::{Destination, Verdict};
 use crate::inputs::InputFile;
 use crate::memory::Turn;
 use crate::remote::GateCount;
 use crate::remote::best::circuit_of;
+use crate::remote::shown::Shown;
 use crate::source::Source;
 
 /// How long the first answer of a group is waited for.
@@ -41,6 +46,8 @@ const WAITING_TEXT_BYTES: usize = 256 << 10;
 /// A circuit in this client's memory, with the best that it has checked.
 pub(in crate::remote) struct StandIn {
     client: Client,
+    /// The hash of the text that it has read.
+    text: [u8; 32],
     checked: Arc<CheckedCircuit>,
     following: Following,
     destination: Arc<Destination>,
@@ -50,6 +57,13 @@ pub(in crate::remote) struct StandIn {
     /// Whether it has the layout that its groups have.
     can_follow: bool,
     _room: (OwnedSemaphorePermit, Turn),
+}
+
+/// The result of a stand-in, which waits beside its place.
+pub(in crate::remote) struct Made {
+    pub pair: Pair,
+    pub record: Record,
+    stand_in: StandIn,
 }
 
 /// The way to what has been found for a circuit.
@@ -79,6 +93,14 @@ async fn favour_the_quickest(client: &Client, group: &GroupSpec) -> bool {
 }
 
 impl StandIn {
+    /// See [`Following::in_haste`].
+    pub fn in_haste(self) -> Self {
+        Self {
+            following: self.following.in_haste(),
+            ..self
+        }
+    }
+
     pub fn has_gained(&self) -> bool {
         self.checked.cost() < self.checked.input_cost
     }
@@ -88,12 +110,64 @@ impl StandIn {
         self.following.has_found_gain() || self.has_gained() && !self.following.has_carried()
     }
 
+    /// Its part of the report, with these figures of its `own`, unless those of a `kept` pair have stayed.
+    fn part(&self, own: Figures, kept: Option<Figures>, stopped: StopReason) -> Part {
+        let mut circuit = self.checked.report(own, kept, stopped, true);
+        Part {
+            workers: self.following.settle(&mut circuit),
+            circuit,
+            timeline: Vec::new(),
+            warnings: Vec::from_iter(self.checked.warning()),
+        }
+    }
+
     /// Whether any replica of its groups has answered.
     pub fn is_answered(&self) -> bool {
         self.is_answered.load(Relaxed)
     }
 
-    /// Checks the way to the best that is in reach. It may be dropped at any point, and called again.
+    /// Whether its result would be no worse than what is `shown`, as far as two-qubit gates go.
+    pub async fn reaches(&self, shown: Shown, collector: &Arc<Collector>) -> bool {
+        let checked = &self.checked;
+        if shown.is_reached_by(Cost::new(checked.cost().two_qubit, 0)) {
+            return true;
+        }
+        // It may be written in fewer than it is searched in.
+        let checked = checked.clone();
+        let best = collector.on_a_core(move |_| checked.appraise());
+        matches!(best.await, Ok(Some(it)) if shown.is_reached_by(it.cost))
+    }
+
+    /// The way into `groups`, by their quickest replicas.
+    async fn greet(&self, groups: &[Seating]) -> Following {
+        let known: Arc<[_]> = groups.iter().filter_map(GroupSpec::of).collect();
+        let greet = async |group| {
+            let is_answered = favour_the_quickest(&self.client, group).await;
+            self.is_answered.fetch_or(is_answered, Relaxed);
+        };
+        join_all(known.iter().map(greet)).await;
+        self.following.clone().knowing(known)
+    }
+
+    /// Checks the way to the reported best, and no further. Tells whether that could be done.
+    pub async fn follow_to_reported(
+        &self,
+        Search {
+            rounds,
+            best,
+            groups,
+        }: Search<'_>,
+    ) -> bool {
+        let Some(way) = best.and_then(|it| rounds.get(..it.rounds as usize)) else {
+            return best.is_none();
+        };
+        let following = self.greet(groups).await;
+        following.note_handover(way);
+        self.can_follow && following.replay(way, best).await.is_ok()
+    }
+
+    /// Checks the way to the best that is in reach, and tells whether a majority of each region has answered. It may
+    /// be dropped at any point, and called again.
     pub async fn follow(
         &self,
         Search {
@@ -101,33 +175,28 @@ impl StandIn {
             best,
             groups,
         }: Search<'_>,
-    ) {
+    ) -> bool {
         if !self.can_follow {
-            return;
+            return false;
         }
         if rounds.is_empty() {
             let own = groups.iter().find(|it| circuit_of(it).is_some());
             let Some(own) = own.and_then(GroupSpec::of) else {
-                return;
+                return false;
             };
             self.checked.whole().spec.get_or_init(|| own);
         }
-        let known: Arc<[_]> = groups.iter().filter_map(GroupSpec::of).collect();
-        let greet = async |group| {
-            let is_answered = favour_the_quickest(&self.client, group).await;
-            self.is_answered.fetch_or(is_answered, Relaxed);
-        };
-        join_all(known.iter().map(greet)).await;
-        let following = self.following.clone().knowing(known);
+        let following = self.greet(groups).await;
         following.note_handover(rounds);
         let follow = async {
             following.replay(rounds, best).await?;
             following.glance_at_all().await;
-            following.look_at_all().await;
-            following.end_at(&[]).await
+            let vouched = following.look_at_all().await;
+            following.end_at(&[]).await.map(|()| vouched)
         };
         let followed = follow.await;
         tracing::debug!(self.checked.name, ?followed, "stood in for its owner");
+        followed.is_ok_and(|it| it == Vouched::ByAll)
     }
 }
 
@@ -146,8 +215,9 @@ impl Collector {
         read: impl Fn() -> Text,
     ) -> anyhow::Result<StandIn> {
         self.paths(&input.name)?;
+        // Only a circuit that is searched whole has rounds, and so a library.
         anyhow::ensure!(
-            input.gates <= MAX_WHOLE_GATES.max(recipe.max_whole()) as u64,
+            library.is_some() || input.gates <= MAX_WHOLE_GATES.max(recipe.max_whole()) as u64,
             "it is searched in pieces, and only control knows of those; fetch it once control answers"
         );
         let slot = self
@@ -168,11 +238,12 @@ impl Collector {
             };
         }
         let open = move |this: &Self| {
-            let has_layout = layout.is_some();
+            let (has_layout, hash) = (layout.is_some(), blake3::hash(&text));
             let (checked, destination) = this.read((input, text), &recipe, (library, layout))?;
             let capacity = this.resources.capacity.clone();
             Ok(StandIn {
                 client: this.client.clone(),
+                text: hash.into(),
                 can_follow: has_layout || checked.original().placement.is_none(),
                 following: Following::new(this.client.clone(), capacity, checked.clone())
                     .observed_by(this.resources.headroom.clone()),
@@ -223,49 +294,88 @@ impl Collector {
         }
     }
 
-    /// Writes a stale result, in place of the pair that has had the `earlier` verdict.
-    pub(in crate::remote) async fn write(
+    /// Stages the best that `stand_in` has.
+    pub(in crate::remote) async fn make(
         self: &Arc<Self>,
-        StandIn {
-            mut checked,
-            mut following,
-            destination,
-            carried,
-            _room,
-            ..
-        }: StandIn,
-        stopped: StopReason,
-        earlier: Option<Verdict>,
-    ) -> anyhow::Result<Part> {
-        if let Some((own, gain)) = carried
-            .into_inner()
-            .filter(|it| it.0.cost() < checked.cost())
-        {
-            following = Following::new(
-                self.client.clone(),
-                self.resources.capacity.clone(),
-                own.clone(),
-            );
-            following.note_carried(gain);
-            checked = own;
+        mut stand_in: StandIn,
+    ) -> anyhow::Result<Made> {
+        let carried = stand_in.carried.take();
+        if let Some((own, gain)) = carried.filter(|it| it.0.cost() < stand_in.checked.cost()) {
+            let capacity = self.resources.capacity.clone();
+            stand_in.following = Following::new(self.client.clone(), capacity, own.clone());
+            stand_in.following.note_carried(gain);
+            stand_in.checked = own;
         }
-        let library = self.libraries.get(checked.original().checker.library());
-        library.circuits.fetch_add(1, Relaxed);
-        let staged = checked.clone();
-        let pair = self
-            .on_a_core(move |_| staged.turn_to_cheapest().and_then(|()| staged.stage_last()))
-            .await?;
-        destination.recall(earlier);
-        let own = pair.figures.clone();
-        let kept = self.resources.publish(destination, pair).await?;
-        let mut circuit = checked.report(own, kept, stopped, true);
-        let (workers, timeline) = (following.settle(&mut circuit), Vec::new());
-        Ok(Part {
-            circuit,
-            workers,
-            timeline,
-            warnings: Vec::from_iter(checked.warning()),
+        self.on_a_core(move |_| {
+            let checked = &stand_in.checked;
+            checked.turn_to_cheapest()?;
+            let pair = checked.stage_last()?;
+            let mut record = Record::without_gain(pair.figures.after.cost());
+            if pair.figures.proof.diffs > 0 {
+                let attachments = attachments_of(checked.original(), &pair.figures)?;
+                let part = stand_in.part(pair.figures.clone(), None, StopReason::Fetched);
+                record = Record::new(stand_in.text, &part, record.cost, attachments);
+            }
+            Ok(Made {
+                pair,
+                record,
+                stand_in,
+            })
         })
+        .await
+    }
+
+    /// The same as a stored result would come, so that it is checked as it is `wanted`. It is of this `input` and `recipe`.
+    pub(in crate::remote) async fn draft(
+        self: &Arc<Self>,
+        stand_in: StandIn,
+        (input, recipe): (InputManifest, Recipe),
+    ) -> anyhow::Result<Draft<'_>> {
+        let Made {
+            pair,
+            record,
+            stand_in,
+        } = self.make(stand_in).await?;
+        let part = stand_in.part(pair.figures.clone(), None, StopReason::Fetched);
+        let original = stand_in.checked.original();
+        let (size, mut layout) = (Some(original.size as u64), None);
+        if original.baseline.is_routed() {
+            layout = work_on(original.size, || original.chosen_layout())?;
+        }
+        // Those that have slots may wait for its memory.
+        drop(stand_in);
+        let files = Downloaded {
+            _slot: self.slot().await,
+            part,
+            input,
+            recipe,
+            size,
+            proof_bytes: pair.figures.proof.bytes,
+            staged: Some((pair.circuit, pair.proof)),
+            earnings: None,
+            layout,
+            gain: pair.figures.gain,
+            metered: self.meter.begin(),
+        };
+        Ok(Draft { files, record })
+    }
+
+    /// Writes a stale result, in place of the pair that has had the `earlier` verdict. See [`super::Wanted::shown`].
+    pub(in crate::remote) async fn write(
+        &self,
+        Made { pair, stand_in, .. }: Made,
+        stopped: StopReason,
+        (earlier, shown): (Option<Verdict>, Shown),
+    ) -> anyhow::Result<Part> {
+        let (own, destination) = (pair.figures.clone(), stand_in.destination.clone());
+        let library = self.libraries.get(destination.original.checker.library());
+        library.circuits.fetch_add(1, Relaxed);
+        destination.recall(earlier);
+        if shown.may_beat(own.after.cost()) {
+            destination.spare_cheaper();
+        }
+        let kept = self.resources.publish(destination, pair).await?;
+        Ok(stand_in.part(own, kept, stopped))
     }
 
     fn read(

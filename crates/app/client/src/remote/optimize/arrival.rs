@@ -4,7 +4,7 @@
 //!             Near        Late              Overdue       Over
 //! ending      ── control tells of it ─▶ download ─▶ wins at any time
 //! owner                    ask ─▶ download ───┤ wins
-//! stand-in     lower ─▶ follow the groups ────┤ wins if it has gained, ┤ or else here
+//! stand-in     lower ─▶ follow the groups ────┤ wins if no step back,  ┤ or else here
 //! failure     ── control tells of it ─▶ follow the groups to the reported best ─▶ wins at any time
 //! ```
 //!
@@ -13,9 +13,10 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use regraft_control::{Ending, Stored};
-use regraft_job::stored::{FileGroup, Note, Notes};
+use regraft_control::{Ending, Holdup, Stored};
+use regraft_job::stored::{CircuitNotes, FileGroup, Note, Notes};
 use regraft_report::{Part, StopReason};
+use regraft_runtime::sync::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +26,7 @@ use crate::deadline::GRACE;
 use crate::remote::collector::{Downloaded, Wanted};
 use crate::remote::fetch::{best_so_far, fetch_failed};
 use crate::remote::follow::{Progress, Urgency};
+use crate::remote::shown::Shown;
 use crate::remote::survey::files_of;
 
 /// The pause before the notes and the owner are asked again.
@@ -43,6 +45,8 @@ pub(super) struct Race<'a> {
     pub place: usize,
     /// Whether a download has had its turn.
     is_downloading: watch::Sender<bool>,
+    /// As they were last read.
+    pub notes: Mutex<CircuitNotes>,
 }
 
 impl Run<'_> {
@@ -52,6 +56,7 @@ impl Run<'_> {
             run: self,
             place,
             is_downloading: watch::Sender::new(false),
+            notes: Mutex::default(),
         };
         let winner = tokio::select! {
             biased;
@@ -63,10 +68,23 @@ impl Run<'_> {
             part = Box::pin(race.reported_best()) => return part,
             stand_in = race.stand_in() => Err(stand_in.map_err(|it| with_fault(it, self.fault(place).as_deref()))?),
         };
-        match winner {
-            Ok(arrival) => Box::pin(race.write(arrival)).await,
-            Err(stand_in) => Box::pin(race.write_stand_in(stand_in)).await,
+        // What is reported while the result is written was not shown before it.
+        let shown = race.shown();
+        let mut part = match winner {
+            Ok(arrival) => Box::pin(race.write(arrival, shown)).await?,
+            Err(stand_in) => Box::pin(race.write_stand_in(stand_in, shown)).await?,
+        };
+        // What a deleted job has shown is gone with it, and nothing is to be fetched.
+        let is_deleted = part.circuit.fault == Some(regraft_node::Error::Deleted.to_string());
+        if part.circuit.stale && !is_deleted && shown.shortfall(&part).is_some() {
+            part.circuit.stopped = StopReason::Fault;
+            let cause = || {
+                self.fault(place)
+                    .unwrap_or_else(|| "its owner has not given it in time".into())
+            };
+            shown.judge(&mut part, cause);
         }
+        Ok(part)
     }
 }
 
@@ -85,7 +103,11 @@ impl<'a> Race<'a> {
         self.run.following.circuits[self.place].borrow().clone()
     }
 
-    async fn until(&self, holds: impl Fn(&Progress) -> bool) -> Progress {
+    pub fn shown(&self) -> Shown {
+        Shown::of(Some(&self.progress().circuit), &self.notes.lock())
+    }
+
+    pub async fn until(&self, holds: impl Fn(&Progress) -> bool) -> Progress {
         let mut progress = self.run.following.circuits[self.place].subscribe();
         let reached = progress.wait_for(holds).await;
         reached.expect("the sender is at hand").clone()
@@ -155,20 +177,34 @@ impl<'a> Race<'a> {
         Some(Box::pin(self.download(ended.circuit.ending?)).await)
     }
 
-    /// The ending that the notes have, or else the owner's best so far as a stale one.
+    /// The ending that the notes have, or else the owner's best so far as a stale one. One that is worse than what was
+    /// shown will do only once the circuit is overdue.
     async fn ask(&self) -> Ending {
         let upload = self.run.upload;
         let circuit = upload.circuit(self.place);
         let ask = async |group: &FileGroup| {
             let mut notes = Notes::from_iter(group.notes().await?);
             let notes = notes.circuits.entry(circuit.place).or_default();
-            let best = best_so_far(&upload.client, (circuit, group), notes).await;
+            self.notes.lock().clone_from(notes);
+            let best = best_so_far(&upload.client, (circuit, group), (self.shown(), notes)).await;
+            let left = notes
+                .best
+                .filter(|_| matches!(self.progress().holdup, Some(Holdup::Absent(_))));
+            let best = best.or_else(|cause| left.ok_or(cause));
             (notes.ending.take())
                 .map_or_else(|| best.map(|it| Ending::Stale(it.cost, it.files)), Ok)
         };
         loop {
             if let Some((group, _)) = upload.saved[self.place].get() {
                 match ask(group).await {
+                    Ok(Ending::Stale(cost, _))
+                        if !self.shown().is_reached_by(cost)
+                            && self.progress().urgency < Urgency::Overdue =>
+                    {
+                        let overdue = self.until(|it| it.urgency >= Urgency::Overdue);
+                        let _whichever_is_first = timeout(ASKING_GAP, overdue).await;
+                        continue;
+                    }
                     Ok(ending) => return ending,
                     // It can have no owner yet, and that is no trouble with its upload.
                     Err(_) if !self.progress().is_uploaded() => {}
@@ -228,6 +264,7 @@ impl<'a> Race<'a> {
             file: None,
             coupling: None,
             earlier: self.run.verdicts[place].get().cloned(),
+            shown: Shown::default(),
         })
     }
 
@@ -235,11 +272,15 @@ impl<'a> Race<'a> {
         &self,
         Arrival {
             ending,
-            wanted,
+            mut wanted,
             files,
         }: Arrival<'_>,
+        shown: Shown,
     ) -> anyhow::Result<Part> {
         let (collector, is_final) = (self.run.collector, matches!(ending, Ending::Final(..)));
+        if !is_final {
+            wanted.shown = shown;
+        }
         // What is called final here must be so for every later fetch, even if its owner dies now.
         let note = async {
             if is_final {

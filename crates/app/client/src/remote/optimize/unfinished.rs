@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use regraft_control::Holdup;
 use regraft_job::pace::first_turns;
 use regraft_owner::pace::overhead;
@@ -14,8 +14,9 @@ use super::arrival::Race;
 use super::{RETRY, Run};
 use crate::deadline::{GLANCE, GRACE, Task};
 use crate::inputs::InputFile;
-use crate::remote::collector::{Search, StandIn};
+use crate::remote::collector::{Made, Search, Shelf, StandIn, unrecorded};
 use crate::remote::follow::Urgency;
+use crate::remote::shown::Shown;
 use crate::remote::submit::Upload;
 
 /// A cluster that is not overloaded begins on every circuit of a job that has so long: at least, and for
@@ -25,6 +26,8 @@ const AMPLE_START: Duration = Duration::from_secs(1);
 /// A stand-in that has had so many turns of a [`GLANCE`] before its time is over gets no more time. Turns are
 /// counted since a client that gets no core has no chance.
 const LOOKING_TURNS: u32 = 20;
+/// What saving its result gets even so.
+const LEAST_RECORDING: Duration = Duration::from_millis(100);
 /// A pipe is left to its upload for this part of the job's time, and is then read whatever the cluster does.
 const PIPE_WAITS_PER_TIME: u32 = 4;
 
@@ -41,7 +44,7 @@ impl Race<'_> {
     pub(super) async fn stand_in(&self) -> anyhow::Result<StandIn> {
         let input = Box::pin(self.measure()).await;
         self.lacks_result_at(Urgency::Near).await;
-        let opened = Box::pin(self.open(input)).await;
+        let opened = Box::pin(self.open(input)).await.map(StandIn::in_haste);
         let follow = async {
             let Ok(stand_in) = &opened else {
                 return std::future::pending().await;
@@ -54,6 +57,11 @@ impl Race<'_> {
                 biased;
                 () = self.lacks_result_at(Urgency::Overdue) => {}
                 () = async { loop { sleep(RETRY).await; self.look(stand_in).await } } => {}
+            }
+            let will_do = || stand_in.reaches(self.shown(), self.run.collector);
+            while !will_do().await {
+                self.look(stand_in).await;
+                sleep(RETRY * u32::from(!will_do().await)).await;
             }
         };
         let carry = async {
@@ -141,7 +149,7 @@ impl Race<'_> {
         let Run {
             upload, collector, ..
         } = self.run;
-        let input = input?;
+        let input = self.unless_stalled(input?.counted()).await?;
         let task = Task::writing(input.gates as usize, self.progress().is_open());
         let library = regraft_owner::stored_library(&self.progress().circuit.rounds);
         let open = collector.stand_in(
@@ -168,21 +176,25 @@ impl Race<'_> {
         }
     }
 
+    /// The text that was sent, or else what the file has now.
     async fn text(&self, input: &InputFile) -> anyhow::Result<Vec<u8>> {
         let Run {
             upload, collector, ..
         } = self.run;
         let deadline = &collector.resources.deadline;
         let (saved, stopped) = (upload.saved[self.place].get(), self.run.stop_reason());
-        // The file may have gone since it was sent.
-        if !input.can_be_read_again() {
-            let (group, sent) = saved.ok_or_else(|| self.unread())?;
+        let stored = || async {
+            let (group, sent) = (upload.saved[self.place].get()).ok_or_else(|| self.unread())?;
             let text = async {
                 group
                     .read(&group.input(sent.files.manifest).await?.text)
                     .await
             };
-            return collector.patiently(text).await;
+            collector.patiently(text).await
+        };
+        // The file may have gone since it was sent.
+        if !input.can_be_read_again() {
+            return stored().await;
         }
         let is_unwanted = saved.is_none() && stopped == StopReason::Interrupted;
         ensure!(
@@ -190,7 +202,14 @@ impl Race<'_> {
             self.unread()
         );
         let file = input.clone();
-        (self.unless_stalled(async { spawn_blocking(move || file.text()).await? })).await
+        let read = move || file.text().map(|text| (blake3::hash(&text), text));
+        let (hash, text) = (self.unless_stalled(async { spawn_blocking(read).await? })).await?;
+        if (upload.texts[self.place].get()).is_none_or(|sent| hash == *sent) {
+            return Ok(text);
+        }
+        drop(text);
+        let path = input.path.display();
+        (stored().await).with_context(|| format!("{path} has changed since it was sent"))
     }
 
     async fn unless_stalled<T>(
@@ -214,12 +233,50 @@ impl Race<'_> {
         stand_in.follow(search).await;
     }
 
-    pub(super) async fn write_stand_in(&self, stand_in: StandIn) -> anyhow::Result<Part> {
+    /// Has what was `made` on record, as far as there is time, if the cluster may yet end the circuit with less.
+    async fn record(&self, made: &Made, shown: Shown) -> anyhow::Result<()> {
+        let (collector, circuit) = (self.run.collector, self.progress().circuit);
+        let is_needed = circuit.ending.is_none() && made.record.is_needed(shown);
+        let Upload { saved, texts, .. } = self.run.upload;
+        let saved = saved[self.place].get().zip(texts[self.place].get());
+        let Some(((group, input), &text)) = saved.filter(|_| is_needed) else {
+            return Ok(());
+        };
+        let shelf = Shelf {
+            group,
+            place: self.place as u32,
+            input: input.files.manifest,
+            text,
+        };
+        let pair = [&made.pair.circuit, &made.pair.proof];
+        let over = self.until(|it| it.urgency == Urgency::Over);
+        let notes = tokio::select! {
+            biased;
+            notes = collector.patiently(collector.record(shelf, pair, &made.record)) => notes?,
+            _ = async { tokio::join!(over, sleep(LEAST_RECORDING)) } => bail!("--time ran out"),
+        };
+        let is_late = (shown.closing(&notes)).is_some_and(|it| made.record.cost < it.cost);
+        ensure!(!is_late, "its owner has ended with a dearer one meanwhile");
+        Ok(())
+    }
+
+    pub(super) async fn write_stand_in(
+        &self,
+        stand_in: StandIn,
+        shown: Shown,
+    ) -> anyhow::Result<Part> {
         let Self { run, place, .. } = *self;
         let (fault, earlier) = (run.fault(place), run.verdicts[place].get().cloned());
         let has_found_gain = stand_in.has_found_gain();
-        let written = (run.collector.write(stand_in, run.stop_reason(), earlier)).await;
-        let mut part = written.map_err(|it| with_fault(it, fault.as_deref()))?;
+        let written = async {
+            let made = run.collector.make(stand_in).await?;
+            let recorded = self.record(&made, shown).await;
+            let writing = (run.collector).write(made, run.stop_reason(), (earlier, shown));
+            let (mut part, name) = (writing.await?, &run.upload.inputs[place].name);
+            (part.warnings).extend(recorded.err().map(|it| unrecorded(name, &it)));
+            anyhow::Ok(part)
+        };
+        let mut part = (written.await).map_err(|it| with_fault(it, fault.as_deref()))?;
         let files = run.upload.saved[place].get().map(|it| &it.0);
         // One that the user has kept from being sent has no better result anywhere, nor was it to have.
         part.circuit.stale = files.is_some() || run.stop_reason() != StopReason::Interrupted;
@@ -263,7 +320,8 @@ impl Run<'_> {
                 "this client is cut off from the cluster, or most of that is down ({sign}); {later}"
             ));
         } else if progress.has_gained() && progress.is_uploaded() {
-            let cause = trouble.map(|it| format!(" ({it:#})")).unwrap_or_default();
+            let holdup = progress.holdup.as_ref().map(|it| format!(" ({it})"));
+            let cause = (holdup.or(trouble.map(|it| format!(" ({it:#})")))).unwrap_or_default();
             return Some(format!("its result did not arrive in time{cause}; {later}"));
         } else if let Some(trouble) = trouble.filter(|_| !progress.is_uploaded()) {
             return Some(format!("{trouble:#}"));

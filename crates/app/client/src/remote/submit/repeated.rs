@@ -34,6 +34,7 @@ impl Upload {
         let mut turn = Some(turn);
         let hash = waiting.with_turns(&mut turn, &self.stalled, spawn_blocking(hash));
         self.compare(place, hash.await??.into(), &manifest)?;
+        self.texts[place].get_or_init(|| manifest.text.hash);
         self.saved[place].get_or_init(|| (group, first));
         Ok(())
     }

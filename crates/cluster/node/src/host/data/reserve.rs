@@ -12,6 +12,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use regraft_runtime::fs::read_dir;
 use regraft_runtime::random::random;
+use regraft_store::GroupId;
+
+use super::DataFolder;
 
 pub(super) const FILE: &str = "reserve";
 const BYTES: u64 = 1 << 20;
@@ -19,6 +22,10 @@ const BYTES: u64 = 1 << 20;
 const LEAST_INODES: nix::libc::fsfilcnt_t = 256;
 /// Deleted jobs are kept only while so much is free, or a quarter of a small disk.
 const SPARE_BYTES: u64 = 1 << 30;
+/// What even an empty file counts for.
+const LEAST_FILE_BYTES: u64 = 4 << 10;
+/// Few jobs have more files on one node.
+const MOST_FILES: u64 = 1 << 10;
 
 /// The bytes that may still be written in `folder`, if its file system tells.
 pub(super) fn free_bytes(folder: &Path) -> Option<u64> {
@@ -92,13 +99,33 @@ pub(super) fn is_ample(folder: &Path, free_bytes: Option<u64>) -> bool {
     free_bytes.is_none_or(|bytes| bytes >= 2 * wanted_bytes(folder) + BYTES)
 }
 
-/// Whether the disk of `folder` has too little room to keep deleted jobs.
-pub(super) fn is_short(folder: &Path) -> bool {
-    let (disk, free) = (nix::sys::statvfs::statvfs(folder), free_bytes(folder));
-    let is_mostly_used = disk.is_ok_and(|it| it.blocks_available() < it.blocks() / 4);
-    is_mostly_used && free.is_some_and(|it| it < SPARE_BYTES)
+impl DataFolder {
+    /// Whether its disk would have too little room to keep deleted jobs, with `more_bytes` on it.
+    pub fn would_be_short_of_room(&self, more_bytes: u64) -> bool {
+        let is_short = || would_be_short(&self.path, more_bytes);
+        !self.stopwatch.has_stalled() && self.stopwatch.time(is_short)
+    }
+
+    /// What the folders of `groups` take.
+    pub fn bytes_of(&self, groups: &[GroupId]) -> u64 {
+        let files = groups.iter().flat_map(|&it| read_dir(&self.path_of(it)));
+        let sizes = files.flatten().flat_map(|it| it.metadata());
+        sizes.map(|it| it.len().max(LEAST_FILE_BYTES)).sum()
+    }
+}
+
+fn would_be_short(folder: &Path, more_bytes: u64) -> bool {
+    let Ok(disk) = nix::sys::statvfs::statvfs(folder) else {
+        return false;
+    };
+    let free = free_bytes(folder).map(|it| it.saturating_sub(more_bytes));
+    let quarter = u128::from(disk.blocks() / 4) * u128::from(disk.fragment_size());
+    // What comes back brings its files too.
+    let more_files = (more_bytes / LEAST_FILE_BYTES).min(MOST_FILES);
+    let inodes = u128::from(LEAST_INODES) + u128::from(more_files);
+    free.is_some_and(|it| it < SPARE_BYTES && u128::from(it) < quarter)
         || !is_ample(folder, free)
-        || check_inodes(folder).is_err()
+        || disk.files() > 0 && u128::from(disk.files_available()) < inodes
 }
 
 /// The cause of a replica's stop on a full disk.

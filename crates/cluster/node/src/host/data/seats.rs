@@ -9,7 +9,7 @@ use std::path::Path;
 
 use regraft_control::Kind;
 use regraft_runtime::fs::{modified, sync_data};
-use regraft_store::{BlobId, ClusterTag, Wire};
+use regraft_store::{BlobId, ClusterTag, GroupId, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::write_private;
@@ -26,6 +26,13 @@ pub(in crate::host) struct SeatsFile {
 }
 
 impl Wire for SeatsFile {}
+
+impl super::DataFolder {
+    /// What the folder of `group` says of its seats.
+    pub fn stored_tenure(&self, group: GroupId) -> Option<std::sync::Arc<Tenure>> {
+        Some(SeatsFile::read(&self.path_of(group), self.cluster)?.tenure)
+    }
+}
 
 fn checksum(contents: &[u8], cluster: ClusterTag) -> [u8; 16] {
     BlobId::of(&[&cluster.0[..], contents].concat()).0

@@ -55,8 +55,8 @@ pub(crate) enum Told {
         is_earlier: bool,
         /// Whether its keys have their founding token.
         has_token: bool,
-        /// Whether they have a mark that the cluster was founded.
-        has_mark: bool,
+        /// The voters in their mark that the cluster was founded, if they have one.
+        mark: Option<Founders>,
         /// The voters that its machine has seen, and that its cluster file does not list.
         unlisted: Founders,
         /// The voters of each founding that it has agreed to.
@@ -71,7 +71,8 @@ pub(crate) enum Told {
     /// It knows that the cluster exists, and these contacts for it.
     Founded(Vec<String>),
     Done,
-    Found(Vec<Find>),
+    /// With its [copy](crate::host::imported) of the job's circuits, or with none.
+    Found(Vec<Find>, Vec<regraft_control::Circuit>),
 }
 
 impl Ask {
@@ -119,6 +120,7 @@ fn is_for_clients(command: &Command) -> bool {
             | Finish(Fence { epoch: 0, .. }, _)
             | Drain(..)
             | Remove(..)
+            | GiveUp(..)
             | Recover(..)
     )
 }
@@ -150,7 +152,10 @@ impl Host {
                     &controller,
                     position,
                 ))),
-                Ask::Find(job) => Ok(Told::Found(self.find(job).await)),
+                Ask::Find(job) => {
+                    let copy = self.copy_of(job).await.unwrap_or_default();
+                    Ok(Told::Found(self.find(job).await, copy))
+                }
                 Ask::Refused(node) => {
                     self.note_refusal(&controller, node);
                     Ok(Told::Done)

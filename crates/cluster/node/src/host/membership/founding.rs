@@ -194,7 +194,7 @@ impl<'a> Assembly<'a> {
         let (mut profiles, mut recoveries, mut silent, mut has_rival) =
             (Vec::new(), 0, Vec::new(), false);
         let (mut earlier, mut has_begun, mut attempts) = (0, false, BTreeSet::new());
-        let (mut have_tokens, mut is_marked, mut unlisted) = (true, false, Founders::new());
+        let (mut have_tokens, mut marks, mut unlisted) = (true, BTreeSet::new(), Founders::new());
         for (answer, node) in join_all(calls).await.into_iter().zip(self.lines.keys()) {
             match answer {
                 Ok(Ok(Told::Founded(contacts))) => {
@@ -206,12 +206,12 @@ impl<'a> Assembly<'a> {
                     recoveries: count,
                     is_earlier,
                     has_token,
-                    has_mark,
+                    mark,
                     unlisted: its_unlisted,
                     foundings,
                 })) => {
                     have_tokens &= has_token;
-                    is_marked |= has_mark;
+                    marks.extend(mark);
                     unlisted.extend(its_unlisted);
                     attempts.extend(foundings);
                     earlier += usize::from(is_earlier);
@@ -234,7 +234,11 @@ impl<'a> Assembly<'a> {
         };
         // An earlier release's folder has not been wiped, and that release had no token.
         let seems_first = consent == Consent::Vouched || have_tokens || earlier > 0;
-        let is_first = consent == Consent::Forced || (seems_first && !is_marked);
+        // The marks outlive an upgrade that is undone. More folders have then gone back than can have missed it, and
+        // too few of its voters are left to lead. A node may have been marked before it knew any voter.
+        let is_undone = earlier >= SAVED_COPIES.min(self.lines.len() / 2 + 1)
+            && !(marks.iter()).any(|voters| !voters.is_empty() && may_go_on(voters));
+        let is_first = consent == Consent::Forced || (seems_first && marks.is_empty()) || is_undone;
         if has_rival {
             Err(Setback::Rival)
         } else if has_begun {
@@ -306,7 +310,7 @@ impl<'a> Assembly<'a> {
         commands.extend(
             (consent == Consent::Forced).then_some(Command::Recover(recoveries.saturating_add(1))),
         );
-        state.apply(Proposal::V1 {
+        state.apply(Proposal::V2 {
             now_ms: 0,
             commands,
         });
@@ -430,7 +434,7 @@ impl Host {
             recoveries: keeper.position().map_or(0, |it| it.0.recoveries),
             is_earlier: self.awaits_import(),
             has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
-            has_mark: (self.network()).is_some_and(|it| it.cluster().is_marked_as_founded()),
+            mark: (self.network()).and_then(|it| it.cluster().marked_voters()),
             unlisted: (self.network())
                 .map_or_else(Founders::new, |it| it.cluster().unlisted_voters()),
             foundings: keeper.foundings(),

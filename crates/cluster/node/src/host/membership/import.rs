@@ -26,6 +26,8 @@ const HOLDINGS_PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_GAP: Duration = Duration::from_secs(1);
 const GROUPS_AT_ONCE: usize = 1_000;
 
+type Trouble = Box<dyn std::error::Error + Send + Sync>;
+
 /// The IDs of some jobs.
 pub type JobIds = BTreeSet<String>;
 
@@ -38,14 +40,18 @@ pub trait Import: Send + Sync + 'static {
     /// wait, and says what for.
     fn first_state(&self, state: State, nodes: &[(Profile, Vec<u8>)]) -> Result<State, String>;
 
-    /// What brings the `late` jobs into a control that has these `jobs`, in order. It goes by the holdings of all
-    /// `members` that have answered. An error says what to wait for.
+    /// What brings the `late` jobs into a control that has these `jobs`, in order. It goes by the `holdings` of all
+    /// members that have answered, and does not wait for `removed` nodes. An error says what to wait for.
     fn adoptions(
         &self,
         late: &JobIds,
         jobs: &JobRegister,
-        members: &BTreeMap<String, Option<Vec<u8>>>,
+        holdings: &BTreeMap<String, Vec<u8>>,
+        removed: &BTreeSet<String>,
     ) -> Result<Vec<Command>, String>;
+
+    /// Whether the data folder still has something that the earlier release noted of the `job` with this ID.
+    fn has_entries_of(&self, job: &str) -> bool;
 
     /// The groups in the data folder that this release has not opened, each with the ID of its job.
     fn groups(&self) -> Vec<(GroupId, String)>;
@@ -171,7 +177,7 @@ impl Host {
         &self,
         groups: &[(GroupId, String)],
         jobs: Arc<JobRegister>,
-    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+    ) -> Result<(), Trouble> {
         let (client, mut late) = (self.client(), JobIds::new());
         for groups in groups.chunks(GROUPS_AT_ONCE) {
             let ids = Vec::from_iter(groups.iter().map(|it| it.0));
@@ -182,6 +188,23 @@ impl Host {
         if late.is_empty() {
             return Ok(());
         }
+        self.adopt_late(late, jobs).await
+    }
+
+    /// Has control fill in the imported `job`, which it has adopted without its circuits, if old files tell of those.
+    pub(in crate::host) async fn import_again(&self, job: String) -> Option<()> {
+        let jobs = self.0.membership.importing.jobs.borrow().clone()?;
+        let late = JobIds::from([job.clone()]);
+        let has_entries = self.with_import(move |it| it.has_entries_of(&job)).await?;
+        has_entries.then_some(())?;
+        let failed = |cause: &_| tracing::warn!(%cause, "cannot import a job again");
+        let adopted = self.adopt_late(late, jobs.into()).await;
+        adopted.inspect_err(failed).ok()
+    }
+
+    /// Has control adopt what the old files of all members say of the `late` jobs.
+    async fn adopt_late(&self, late: JobIds, jobs: Arc<JobRegister>) -> Result<(), Trouble> {
+        let client = self.client();
         let asker = client.with_patience(HOLDINGS_PATIENCE);
         let ask = async |name: String| {
             let ask = Ask::Holdings(Some(late.clone()));
@@ -190,16 +213,23 @@ impl Host {
                 Err(_) => None,
             };
             match answer {
-                Some(Told::Bytes(holdings)) => (name, Some(holdings.into())),
-                _ => (name, None),
+                Some(Told::Bytes(holdings)) => Some((name, holdings.into())),
+                _ => None,
             }
         };
-        let members = client.overview().await?.nodes.into_iter();
-        let members = members.filter(|it| !it.1.is_removed);
-        let calls = Vec::from_iter(members.map(|it| ask(it.1.profile.name)));
-        let members = BTreeMap::from_iter(join_all(calls).await);
+        let overview = client.overview().await?;
+        let (mut removed, mut calls) = (BTreeSet::from_iter(overview.departed), Vec::new());
+        for (_, node) in overview.nodes {
+            if node.is_removed {
+                removed.insert(node.profile.name);
+            } else {
+                removed.remove(&node.profile.name);
+                calls.push(ask(node.profile.name));
+            }
+        }
+        let holdings = BTreeMap::from_iter(join_all(calls).await.into_iter().flatten());
         let ids = late.clone();
-        let commands = self.with_import(move |it| it.adoptions(&ids, &jobs, &members));
+        let commands = self.with_import(move |it| it.adoptions(&ids, &jobs, &holdings, &removed));
         for command in commands.await.ok_or("it has stopped")?? {
             match client.control().propose(vec![command]).await?.remove(0) {
                 Ok(_) | Err(Refusal::Superseded | Refusal::Deleted) => {}

@@ -1,8 +1,10 @@
 //! The file `member` of a data folder: who the folder is, which history it has followed, and where the
 //! others were. So a node that starts while control is away still finds its peers.
 //!
-//! It holds [`TITLE`], a checksum and a [`Record`]. A folder whose file is missing or damaged joins as
-//! its node's replacement.
+//! It holds [`TITLE`], a checksum and a [`Record`]. A folder whose file is missing or damaged has followed
+//! no history. Unless it has [kept its ID](folder), it joins as its node's replacement.
+
+mod folder;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -53,10 +55,10 @@ struct Record {
 impl Wire for Record {}
 
 impl Record {
-    fn new() -> Self {
+    fn new(folder: Option<FolderId>) -> Self {
         Self {
             cluster: String::new(),
-            folder: FolderId(random()),
+            folder: folder.unwrap_or_else(|| FolderId(random())),
             keys: Vec::new(),
             followed: None,
             contacts: Vec::new(),
@@ -81,6 +83,21 @@ impl Record {
 /// The ID of the cluster that the file in the folder `data` names, if it can be read.
 pub(in crate::host) fn cluster_of(data: &Path) -> Option<String> {
     Some(Record::decode(&std::fs::read(data.join(MEMBER_FILE)).ok()?)?.cluster)
+}
+
+/// Does `rewrite` to the file `owner` of the folder `data`. A folder that was no copy does not become one by that.
+pub(crate) fn keeping_home<T>(
+    data: &Path,
+    rewrite: impl FnOnce() -> io::Result<T>,
+) -> io::Result<T> {
+    let (owner, path) = (data.join(OWNER_FILE), data.join(MEMBER_FILE));
+    let (before, outcome) = (identity(&owner)?, rewrite()?);
+    let record = std::fs::read(&path).ok().and_then(|it| Record::decode(&it));
+    if let Some(record) = record.filter(|it| it.home == Some(before)) {
+        let home = Some(identity(&owner)?);
+        let _or_it_passes_for_a_copy = write_private(&path, &Record { home, ..record }.encode());
+    }
+    Ok(outcome)
 }
 
 fn seal(body: &[u8]) -> Vec<u8> {
@@ -182,7 +199,7 @@ impl Keeper {
             file => Record::decode(&file?),
         };
         let (mut record, key) = (
-            found.clone().unwrap_or_else(Record::new),
+            (found.clone()).unwrap_or_else(|| Record::new(folder::read(data))),
             BlobId::of(&keys.secret),
         );
         if record.keys.last() != Some(&key) {
@@ -324,10 +341,16 @@ impl Host {
             return true;
         }
         let (host, path, bytes) = (self.clone(), keeper.path.clone(), record.encode());
+        // Until it has followed control, its ID stands for its foundings, and must go if those do.
+        let id = record.followed.map(|_| record.folder);
         let write = move || {
             host.0.data.iter().try_for_each(|data| data.check())?;
             host.raise_format()?;
-            write_private(&path, &bytes)
+            write_private(&path, &bytes)?;
+            if let Some((data, id)) = host.0.data.as_ref().zip(id) {
+                let _or_with_the_next = folder::write(data.path(), id);
+            }
+            io::Result::Ok(())
         };
         match spawn_blocking(write)
             .await

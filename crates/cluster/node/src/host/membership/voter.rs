@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use regraft_consensus::{Config, Role, Status};
+use futures_util::future::BoxFuture;
+use regraft_consensus::{Config, Peer, Role, Status, Transport};
 use regraft_control::{Command, State};
-use regraft_controller::{Controller, peer_of, split_contact};
+use regraft_controller::{Controller, Link, peer_of, split_contact};
 use regraft_runtime::fs::memory_folder;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
-use regraft_store::Folder;
+use regraft_store::{Disk, File, Folder};
 use tokio::time::{sleep, timeout};
 
 use super::Ask;
@@ -33,6 +34,46 @@ const MAX_FAILURES: u32 = 3;
 /// In this time, voters that it does not know of would have called the empty disks.
 const LAST_LOG_WAIT: Duration = Duration::from_secs(2);
 const CALM: Duration = Duration::from_secs(120);
+
+/// How a controller reaches the others, and whom its node has heard of.
+struct VoterChannel {
+    channel: Channel,
+    listed: Vec<String>,
+    control: Arc<Link>,
+}
+
+impl Transport for VoterChannel {
+    fn call<'a>(&'a self, to: &'a Peer, request: Vec<u8>) -> BoxFuture<'a, io::Result<Vec<u8>>> {
+        Transport::call(&self.channel, to, request)
+    }
+
+    fn candidates(&self) -> Vec<Peer> {
+        let learnt = self.control.learnt();
+        learnt
+            .iter()
+            .chain(&self.listed)
+            .map(|it| peer(it))
+            .collect()
+    }
+}
+
+fn peer(contact: &str) -> Peer {
+    let (name, address) = split_contact(contact);
+    peer_of(name, address)
+}
+
+/// Says so if a voter waits for nodes that have no vote in its log.
+fn doubt_of_growth(status: &Status) -> Option<String> {
+    let is_outsider = |it: &&Peer| status.voters.iter().all(|voter| voter.id != it.id);
+    let outsiders = status.missing.iter().filter(is_outsider);
+    let names = Vec::from_iter(outsiders.map(|it| split_contact(&it.address).0)).join(", ");
+    (!names.is_empty()).then(|| {
+        format!(
+            "a restored folder has a log of control with few voters, and the cluster may have grown since. Start \
+             {names}, or if they are certainly not running, run `cluster recover`"
+        )
+    })
+}
 
 impl Host {
     /// A log that has stopped is opened again, and passes the gate as after any start. The node goes on
@@ -127,20 +168,20 @@ impl Host {
                 .as_ref()
                 .expect("a node of a cluster has a folder");
             data.hold_on()?;
-            Folder::open(data.path().join(CONTROL_FOLDER))
+            Folder::open(data.path().join(CONTROL_FOLDER)).map(|it| OwnFolder(host.clone(), it))
         };
         let me = peer_of(&profile.name, &profile.address);
         let (disk, channel) = (
             spawn_blocking(open).await??,
-            Channel(network.lines.clone(), Ask::Voter),
+            VoterChannel {
+                channel: Channel(network.lines.clone(), Ask::Voter),
+                listed: network.cluster().candidates(),
+                control: network.control.clone(),
+            },
         );
-        let peer = |contact: &String| {
-            let (name, address) = split_contact(contact);
-            peer_of(name, address)
-        };
         let config = Config {
             is_copy: (self.0.membership.keeper.as_ref()).is_some_and(|it| it.is_copy()),
-            acquaintances: network.control.learnt().iter().map(peer).collect(),
+            acquaintances: network.control.learnt().iter().map(|it| peer(it)).collect(),
             mark: mark_of(&network.cluster(), self.name()),
             ..Config::new(me.clone())
         };
@@ -180,10 +221,27 @@ impl Host {
                     status.wanted_cores = controller.glance(State::wanted_cores).unwrap_or(0);
                 }
                 Role::Foreign => status.obstacle = Some(OUTNUMBERED.into()),
+                Role::Waiting if let Some(doubt) = doubt_of_growth(&status.log) => {
+                    status.obstacle = Some(doubt);
+                }
                 _ => {}
             }
         }
         status
+    }
+}
+
+/// Control's folder, in which no file is opened unless the data folder is still the node's.
+struct OwnFolder(Host, Folder);
+
+impl Disk for OwnFolder {
+    fn open(&mut self, name: &str) -> io::Result<Box<dyn File>> {
+        self.0.0.data.iter().try_for_each(|it| it.hold_on())?;
+        self.1.open(name)
+    }
+
+    fn scratch(&mut self) -> io::Result<Box<dyn File>> {
+        self.1.scratch()
     }
 }
 

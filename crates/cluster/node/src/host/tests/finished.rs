@@ -39,7 +39,7 @@ async fn apply(client: &Client, command: Command) -> Applied {
 }
 
 /// Has a circuit end in so many `regions`, which each hold a hundred diffs.
-async fn finish_circuit(client: &Client, regions: u8) -> Vec<GroupId> {
+pub(super) async fn finish_circuit(client: &Client, regions: u8) -> Vec<GroupId> {
     let submission = Submission {
         id: "finished".into(),
         name: None,
@@ -134,9 +134,8 @@ async fn a_node_with_an_empty_disk_keeps_only_its_unfinished_circuits_awake() {
     let mut groups = finish_circuit(&hosts[0].client(), 11).await;
     groups.push(fill(&hosts[0], 0).await.id);
     until(|| {
-        groups
-            .iter()
-            .all(|&id| hosts[0].group(id).unwrap().is_dormant())
+        let is_dormant = |id| hosts[0].group(id).is_ok_and(|it| it.is_dormant());
+        (groups.iter()).all(|&id| is_dormant(id) || hosts[0].has_bookmark(id))
     })
     .await;
 

@@ -81,7 +81,8 @@ fn an_old_catalogue_is_not_adopted_without_its_owner_file() {
 
 #[test]
 fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
-    for (format, opens) in [(2, true), (3, true), (4, true), (5, true), (6, false)] {
+    for format in 2..=7 {
+        let opens = format <= 6;
         let dir = stored("groups-0.1.0");
         let line = format!(
             "node node0 of cluster {}, format {format}\n",
@@ -92,9 +93,11 @@ fn each_released_format_of_the_owner_file_opens_and_a_later_one_does_not() {
         let (cluster, name) = (grown(dir.path()), "node0".parse().unwrap());
         let folder = DataFolder::open(&dir.path().join("data"), &cluster, &name);
         assert_eq!(folder.is_ok(), opens);
-        assert_eq!(fs::read_to_string(&owner).unwrap(), line.repeat(2));
+        // Only a folder that awaits its import is left to its release for now.
+        let is_untouched = fs::read_to_string(&owner).unwrap() == line.repeat(2);
+        assert_eq!(is_untouched, format != 5);
         folder.iter().for_each(|it| _ = it.raise_format().unwrap());
-        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 5\n");
+        let is_current = fs::read_to_string(&owner).unwrap().ends_with("format 6\n");
         assert_eq!(is_current, opens);
     }
 }

@@ -94,6 +94,21 @@ async fn a_missing_library_is_reported_until_a_client_sends_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_status_writes_an_overwritten_library_anew() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = start(dir.path());
+    fill(&host, 0).await;
+    let mut files = regraft_runtime::fs::read_dir(&dir.path().join("data/libraries")).unwrap();
+    let (path, libraries) = (files.remove(0).path(), host.libraries().clone());
+    // No scrub is to come first.
+    host.shut_down();
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, vec![0; bytes.len()]).unwrap();
+    libraries.restore().unwrap();
+    assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_is_away_while_its_disk_stalls() {
     let dir = tempfile::tempdir().unwrap();
     let host = start(dir.path());

@@ -42,6 +42,22 @@ fn expect_listed_or_named(cluster: &Cluster, group: &Group, saved: &[Value]) {
 }
 
 #[test]
+fn a_whole_restore_names_and_keeps_a_job_that_was_undeleted_after_the_backup() {
+    let (cluster, nodes) = (Cluster::new(3), ["node0", "node1", "node2"]);
+    let group = cluster.create_pairs(2);
+    let (job, saved) = (group.field("job"), group.save(&group.cancellations(0..2)));
+    delete(&cluster, job);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    back_up(&cluster, &nodes);
+    undelete(&cluster, job);
+    expect_success(cluster.down());
+    nodes.iter().for_each(|it| put_back(&cluster, it));
+    cluster.up(3);
+    expect_success(wait(&cluster, "2m"));
+    expect_listed_or_named(&cluster, &group, &saved);
+}
+
+#[test]
 fn another_deletion_stands_that_only_two_disks_still_have() {
     let cluster = Cluster::new(5);
     let [wanted, other] = [2, 3].map(|pairs| cluster.create_pairs(pairs));

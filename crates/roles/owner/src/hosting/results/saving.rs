@@ -1,11 +1,12 @@
 //! Saves a result, with its part of the report.
 
+mod promoting;
+
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_job::patience::Patience;
 use regraft_job::stored::{Attachments, FileGroup, Notes, ResultManifest, SavedResult, attachment};
@@ -16,13 +17,12 @@ use tokio::time::timeout;
 
 use super::Work;
 use crate::blocking::work_on;
-use crate::earlier::{Fingerprint, Gain};
 use crate::following::COUNTS_PATIENCE;
 use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{NodeFault, Tenure};
 use crate::owner::RETRY;
 use crate::pace::overhead;
-use crate::{Following, Pair, Picks, is_ample};
+use crate::{Following, Pair, Picks, attachments_of, is_ample};
 
 impl Work {
     /// Saves the checked best as a result that is not final, unless that is saved already.
@@ -46,19 +46,57 @@ impl Work {
     }
 
     /// An earlier owner's copy is the cheaper one if the way to it is lost.
-    pub(super) fn or_inherited(&self, own: SavedResult) -> SavedResult {
+    fn or_inherited(&self, own: SavedResult) -> SavedResult {
         (self.dossier.inherited)
             .filter(|it| it.cost < own.cost)
             .unwrap_or(own)
     }
 
-    /// The same for a copy that an earlier owner has saved since this one began.
-    pub(super) async fn or_parting_copy(&self, tenure: &Tenure, own: SavedResult) -> SavedResult {
+    /// That of any owner, which may have saved it since this one began.
+    pub(super) async fn cheapest_copy(&self, tenure: &Tenure) -> Option<SavedResult> {
         let mut notes = Notes::from_iter(self.dossier.files.notes().await.unwrap_or_default());
-        let saved = notes.circuits.remove(&tenure.fence.circuit.place);
-        (saved.and_then(|it| it.best))
-            .filter(|it| it.cost < own.cost)
-            .unwrap_or(own)
+        notes.circuits.remove(&tenure.fence.circuit.place)?.best
+    }
+
+    /// Makes a `copy` from before this owner the last result, since it has nothing as cheap.
+    pub(super) async fn make_last(
+        &self,
+        tenure: &Tenure,
+        copy: SavedResult,
+        stopped: StopReason,
+    ) -> anyhow::Result<SavedResult> {
+        let (files, place) = (&self.dossier.files, tenure.fence.circuit.place);
+        let lacks_way = (self.accepted()).is_some_and(|it| !self.following.checked.has_passed(&it));
+        let save = || async {
+            let mut manifest = files.result(copy.files.manifest).await?;
+            let mut part = Part::from_json(&files.read(&manifest.report).await?)?;
+            let circuit = &mut part.circuit;
+            (circuit.stale, circuit.incomplete) = (false, self.is_incomplete() || lacks_way);
+            (circuit.stopped, circuit.fault) = (stopped, None);
+            part.warnings.extend(self.loss_warning());
+            let mut writer = files.writer();
+            manifest.report = writer.add(&part.to_json()).await?;
+            let files = writer.result(place, &manifest, copy.cost, true);
+            let (cost, is_last) = (copy.cost, true);
+            writer.save().await.map(|()| SavedResult {
+                cost,
+                is_last,
+                files,
+            })
+        };
+        let saved = tenure.insist(save).await;
+        let saved = saved.context("its result could not be saved")?;
+        tenure.or_cheaper_copy(files, saved).await
+    }
+
+    fn is_incomplete(&self) -> bool {
+        let is_resumed = !self.dossier.brief.circuit.rounds.is_empty();
+        self.owner.searched().may_lack_gain(is_resumed) || self.loss.lock().is_some()
+    }
+
+    fn loss_warning(&self) -> Option<String> {
+        let name = &self.following.checked.name;
+        (self.loss.lock().as_ref()).map(|it| format!("{name}: {it}"))
     }
 
     /// The part of the report for `pair`.
@@ -78,7 +116,7 @@ impl Work {
         let lacks_workers = brief.threads == 0 && brief.submission.time_ms > 0;
         let searched = self.owner.searched();
         searched.explain(&mut circuit, had_time || lacks_workers);
-        circuit.incomplete = searched.may_lack_gain(!brief.circuit.rounds.is_empty());
+        circuit.incomplete = self.is_incomplete();
         if self.following.has_found_gain() {
             // Even if no replica has told its counts.
             let diffs = &mut circuit.diffs;
@@ -111,7 +149,9 @@ impl Work {
         if is_stale && stopped != StopReason::Fetched {
             circuit.stopped = StopReason::Fault;
             circuit.fault.get_or_insert_with(|| {
-                "every copy of a better result that was reported is lost".into()
+                let cause = self.loss.lock().as_ref().map(|it| format!(": {it}"));
+                let cause = cause.unwrap_or_default();
+                format!("every copy of a better result that was reported is lost{cause}")
             });
         }
         let (before, after) = (circuit.before.two_qubit, circuit.after.two_qubit);
@@ -143,6 +183,7 @@ impl Work {
             .into_iter()
             .chain(self.following.account.lock().cold_start.clone())
             .chain(checked.warning())
+            .chain(self.loss_warning().filter(|_| !is_stale))
             .collect();
         Part {
             circuit,
@@ -182,20 +223,8 @@ impl Work {
         } = &self.dossier;
         let is_last =
             stopped != StopReason::Fetched && brief.circuit.promised().is_none_or(|it| cost <= it);
-        let (mut part, mut more) = work_on(checked.size(), || {
-            let mut more = vec![
-                (
-                    attachment::FINGERPRINT,
-                    Fingerprint::of(checked.original()).encode(),
-                ),
-                (
-                    attachment::SIZE,
-                    (checked.size() as u64).to_le_bytes().into(),
-                ),
-            ];
-            if pair.figures.gain > Cost::ZERO {
-                more.push((attachment::GAIN, Gain(pair.figures.gain).to_bytes()));
-            }
+        let (mut part, more) = work_on(checked.size(), || {
+            let mut more = attachments_of(checked.original(), &pair.figures)?;
             if is_last && pair.figures.unchanged.is_none() {
                 let picks = Picks::of(&checked.best_line());
                 more.push((Picks::ATTACHMENT, picks.to_bytes()));
@@ -204,12 +233,8 @@ impl Work {
             if is_last && checked.buffers.keeps_steps {
                 more.push((attachment::EARNINGS, self.following.earnings().encode()));
             }
-            (self.part(tenure, &pair, stopped, !is_last), more)
-        });
-        if checked.original().baseline.is_routed() {
-            let chosen = work_on(checked.size(), || checked.original().chosen_layout())?;
-            more.extend(chosen.map(|it| (attachment::LAYOUT, it.to_bytes())));
-        }
+            anyhow::Ok((self.part(tenure, &pair, stopped, !is_last), more))
+        })?;
         if let Some(fault) = &mut part.circuit.fault
             && let Some(nodes) = self.unheard_nodes().await
         {
@@ -247,9 +272,11 @@ impl Work {
             *patience.lock() = own;
             saved
         };
-        tenure
-            .insist(attempt)
-            .await
-            .context("its result could not be saved")
+        let saved = tenure.insist(attempt).await;
+        let saved = saved.context("its result could not be saved")?;
+        match stopped {
+            StopReason::Fetched => Ok(saved),
+            _ => tenure.or_cheaper_copy(files, saved).await,
+        }
     }
 }

@@ -10,11 +10,13 @@ use regraft_runtime::time::Instant;
 use regraft_store::planted::Bug;
 use tokio::time::{sleep, timeout};
 
-use super::{Work, blame_disk};
-use crate::following::{COUNTS_PATIENCE, Lost};
+use super::Work;
+use crate::following::{COUNTS_PATIENCE, Lack};
 use crate::hosting::intake::Handover;
+use crate::hosting::postponing::Absences;
 use crate::hosting::tenure::{NodeFault, Tenure};
-use crate::line::Line;
+use crate::hosting::troubles::is_trouble;
+use crate::line::{Line, PickedDiffs};
 use crate::owner::{RETRY, commit_all, wait_for};
 use crate::{Following, Start};
 
@@ -50,11 +52,18 @@ impl Work {
                 if let Some((_, timing)) = circuit.timing {
                     (terms.until_ms, terms.end_ms) = (timing.until_ms, timing.end_ms);
                 }
-                let (rounds, ended) = (circuit.rounds.len() as u32, ended.lock().take());
+                let (rounds, ended) = (
+                    circuit.rounds.len() as u32,
+                    std::mem::take(&mut *ended.lock()),
+                );
+                // A region that is lost is searched again.
+                let is_gone = |it| self.following.gone.lock().contains(it);
+                let early_end = self.dossier.brief.early_end;
                 Start::Resumed {
                     rounds,
                     terms,
                     ended,
+                    early_end: early_end.filter(|_| !circuit.regions.iter().any(is_gone)),
                 }
             }
         };
@@ -69,7 +78,7 @@ impl Work {
         self.owner.search(start).await
     }
 
-    fn is_at_hand(&self, best: &Best) -> bool {
+    pub(super) fn is_at_hand(&self, best: &Best) -> bool {
         self.following.checked.has_passed(best)
             || (self.dossier.inherited).is_some_and(|it| it.cost <= best.cost)
     }
@@ -85,6 +94,12 @@ impl Work {
         let Some(lost) = self.accepted().filter(|it| !self.is_at_hand(it)) else {
             return Ok(());
         };
+        // Holders that are away may have the way to it, or a copy.
+        let absences = timeout(COUNTS_PATIENCE, tenure.absences()).await;
+        let is_lost = absences.is_ok_and(|it| it.is_ok_and(|it| it.all_awaited().is_empty()));
+        if !is_lost || !self.following.gaps.lock().is_empty() {
+            return Ok(());
+        }
         let left = capacity
             .compute(checked.size(), || checked.appraise())
             .await?;
@@ -103,20 +118,27 @@ impl Work {
     }
 
     /// Checks the way to where earlier owners have come, even past the deadline, and tells whether that could
-    /// be done, as far as it is not lost. If some of it is out of reach at the cutoff, what survives is offered
-    /// meanwhile. It notes the line that the last round has `ended`.
+    /// be done, as far as it is not lost. If some of it is out of reach at the cutoff, what is at hand is offered
+    /// meanwhile. It notes the `ended` lines that may have late gain.
     async fn catch_up(
         &self,
         tenure: &Tenure,
-        ended: &Mutex<Option<Arc<Line>>>,
+        ended: &Mutex<Vec<(Arc<Line>, Vec<PickedDiffs>)>>,
     ) -> anyhow::Result<bool> {
-        let circuit = &self.dossier.brief.circuit;
+        let (circuit, absences) = (&self.dossier.brief.circuit, &self.dossier.brief.absences);
+        (self.following.gone.lock()).extend(Absences(absences.clone()).gone());
+        let passing = |line: &Arc<Line>, next: &Line| {
+            let gaps = self.following.gaps.lock().clone();
+            let mut groups = line.regions.iter().filter_map(|it| it.group());
+            if next.rounds as usize == circuit.rounds.len()
+                || groups.any(|it| absences.contains_key(&it) || gaps.contains(&it))
+            {
+                ended.lock().push((line.clone(), next.picked_diffs.clone()));
+            }
+        };
         let attempt = || async {
-            let outcome = self
-                .following
-                .resume(&circuit.rounds, circuit.best.as_ref())
-                .await
-                .map(|line| *ended.lock() = line);
+            let (rounds, best) = (&circuit.rounds, circuit.best.as_ref());
+            let outcome = self.following.resume(rounds, best, &passing).await;
             *self.lack.lock() = outcome
                 .as_ref()
                 .err()
@@ -124,30 +146,37 @@ impl Work {
             outcome
         };
         let offer = async {
-            wait_for(tenure.moments.subscribe(), |it| it.cutoff).await;
-            while self.lack.lock().is_none() {
-                sleep(RETRY).await;
-            }
-            // What is lacking then is only gain that nobody has been promised.
-            if !circuit.best.as_ref().is_none_or(|it| self.is_at_hand(it)) {
-                let _may_be_asked_for_again = self.save_copy(tenure).await;
-                std::future::pending().await
+            loop {
+                sleep(2 * RETRY).await;
+                if self.lack.lock().is_none() {
+                    continue;
+                }
+                if tenure.moments.borrow().cutoff <= Instant::now() {
+                    self.offer_copy(tenure).await;
+                }
+                let mut awaited = self.absences(tenure).await?.all_awaited();
+                awaited.retain(|&it| it != self.dossier.files.id());
+                tenure.postpone_if_due(awaited)?;
             }
         };
         let replay = async {
             let mut short_since = None;
             loop {
-                let Err(mut cause) = tenure.insist(attempt).await else {
+                let Err(cause) = tenure.insist(attempt).await else {
                     return Ok(true);
                 };
-                if cause.is::<Lost>() {
+                if let Some(Lack::Absent(_)) = cause.downcast_ref() {
+                    sleep(COUNTS_PATIENCE).await;
+                    continue;
+                }
+                if Lack::is_loss(&cause) {
                     let (name, line) =
                         (&self.following.checked.name, self.following.checked.line());
                     tenure.warn(format!(
                         "{name} has gone back to what is left of its search: {cause}"
                     ));
                     if line.rounds > 0 {
-                        self.following.look_at_all().await;
+                        let _the_end_looks_again = self.following.look_at_all().await;
                     }
                     return Ok(true);
                 }
@@ -157,21 +186,17 @@ impl Work {
                     sleep(RETRY).await;
                     continue;
                 }
-                cause = blame_disk(cause);
-                if !cause.is::<NodeFault>() && !tenure.time_left().is_zero() {
-                    cause = cause.context(NodeFault::Check);
-                }
-                return if tenure.may_another_succeed(&cause) {
-                    Err(cause)
-                } else {
-                    Ok(false)
+                return match (is_trouble(&cause), tenure.time_left().is_zero()) {
+                    (true, _) => Err(cause),
+                    (false, false) => Err(cause.context(NodeFault::Check)),
+                    (false, true) => Ok(false),
                 };
             }
         };
         tokio::select! {
             biased;
             outcome = replay => outcome,
-            () = offer => Ok(false),
+            outcome = offer => outcome,
         }
     }
 }

@@ -16,7 +16,7 @@ use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use tokio::sync::{mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::timetable::Timetable;
 use super::trail::Trail;
@@ -266,15 +266,33 @@ impl Pieces {
             ending = self.ending_without_control(number, place) => ending,
         };
         Ok(Some(match ending {
-            Ending::Final(_, files) | Ending::Stale(_, files) => End::Result(
-                self.tenure
-                    .insist(|| self.read(number, files))
-                    .await?
-                    .into(),
-            ),
-            Ending::Failed(reason) => End::Failed(place, reason),
+            Ending::Final(_, files) | Ending::Stale(_, files) => {
+                let read = self.tenure.insist(|| self.read(number, files));
+                End::Result(
+                    self.tenure
+                        .unless_postponed(files.group, read)
+                        .await?
+                        .into(),
+                )
+            }
+            Ending::Failed(reason) => {
+                self.await_holders(place).await?;
+                End::Failed(place, reason)
+            }
             Ending::Imported(_) | Ending::Forgotten => unreachable!("control takes no such ending"),
         }))
+    }
+
+    /// Returns once no absent holder may have saved diffs of the piece at `place`, which has no owner to wait for them.
+    async fn await_holders(&self, place: u32) -> anyhow::Result<()> {
+        loop {
+            let awaited = self.tenure.absences_of(self.id(place)).await?.all_awaited();
+            if awaited.is_empty() {
+                return Ok(());
+            }
+            self.tenure.postpone_if_due(awaited)?;
+            sleep(LONGEST_POLL).await;
+        }
     }
 
     /// That of a `piece`, which has failed if it is long overdue and has never had an owner.
@@ -299,10 +317,17 @@ impl Pieces {
                     .get(&place)
                     .and_then(|it| it.best)
                     .filter(|it| it.is_last)
+                && !self.has_had_absences(place).await
             {
                 return Ending::Final(saved.cost, saved.files);
             }
         }
+    }
+
+    /// Whether control tells so of the piece at `place`. Its last result may then be that of an owner that was cut off.
+    async fn has_had_absences(&self, place: u32) -> bool {
+        let absences = timeout(LONGEST_POLL, self.tenure.absences_of(self.id(place))).await;
+        matches!(absences, Ok(Ok(it)) if !it.0.is_empty())
     }
 
     async fn read(&self, number: usize, files: Stored) -> anyhow::Result<Outcome> {

@@ -1,0 +1,37 @@
+//! The way on for a group of which no holder serves.
+//!
+//! Replicas that may be new disks do not catch up from each other, since a former holder may have what they all
+//! lack. Control knows the former holders, but not what a replica's log holds. So a replica that has waited in vain
+//! says that it has a log, and control takes one such for the survivor of a successor. Every other holder, current
+//! or former, is then unheard until its log is merged.
+
+use regraft_store::{GroupId, Seat};
+
+use super::Checked;
+use crate::command::Refusal;
+use crate::state::State;
+
+impl State {
+    pub(super) fn volunteer(
+        &mut self,
+        id: GroupId,
+        (seat, generation): (Seat, u32),
+        order: (u64, u64),
+    ) -> Checked {
+        let group = self.group(id)?;
+        let holder = group.seats.get(seat.index()).ok_or(Refusal::Superseded)?;
+        let is_needed = self.serving(group) == usize::from(self.is_serving(holder));
+        if !is_needed && holder.behind_since_ms.is_some() {
+            return Ok(());
+        }
+        self.report(id, (seat, generation), is_needed, order)?;
+        if is_needed {
+            self.edit_group(id, |group| {
+                let former = group.former.keys().copied();
+                let new = Vec::from_iter(former.filter(|it| !group.unheard.contains(it)));
+                group.unheard.extend(new);
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,6 @@
+OPENQASM 3.0;
+include "stdgates.inc";
+qubit[4] q;
+def two() -> int { int n = 1; return n + 1; }
+barrier q[two()];
+cx q[1], q[2];

@@ -1,0 +1,8 @@
+OPENQASM 3.0;
+include "stdgates.inc";
+qubit[4] q;
+h q[0];
+rz(18014398509481984.0) q[0];
+h q[0];
+cx q[0], q[1];
+cx q[0], q[1];
