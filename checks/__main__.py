@@ -38,6 +38,7 @@ from checks import (
     piece_scenarios,
     region_scenarios,
     rest_scenarios,
+    sequence_scenarios,
     service_scenarios,
     sharing_scenarios,
     spot_scenarios,
@@ -163,6 +164,14 @@ SPOT: dict[str, Callable[[Trial], None]] = {
     "postponed": spot_scenarios.postponed,
     "spot-night": spot_scenarios.night,
 }
+SEQUENCES: dict[str, Callable[[Trial], None]] = {
+    "members-lost": sequence_scenarios.members_lost,
+    "folders-removed-in-turn": sequence_scenarios.folders_removed_in_turn,
+    "partitions-in-turn": sequence_scenarios.partitions_in_turn,
+    "majority-cut-off": sequence_scenarios.majority_cut_off,
+    "fetches-in-a-takeover": sequence_scenarios.fetches_in_a_takeover,
+    "owner-lost-as-the-search-ends": sequence_scenarios.owner_lost_as_the_search_ends,
+}
 SCENARIOS: dict[str, Callable[[Trial], None]] = {
     "crashes": store_scenarios.crashes,
     "partitions": store_scenarios.partitions,
@@ -202,6 +211,7 @@ SCENARIOS: dict[str, Callable[[Trial], None]] = {
     **PIECES,
     **CROSSED,
     **SPOT,
+    **SEQUENCES,
     "whole-first-round": region_scenarios.whole_first_round,
     "owners-lost": batch_scenarios.owners_lost,
     "late-job": batch_scenarios.late_job,
@@ -279,6 +289,7 @@ WAVES = {
         list(CROSSED),
         list(SPOT)[:3],
         list(SPOT)[3:],
+        list(SEQUENCES),
         ["orphan-unreachable", "three-dead", "client-cut-off", "strangers", "orphan-midway"],
         ["batches", "churn", "orphan-early", "disks-full", "unreachable-in-search"],
         ["two-dead"],

@@ -39,6 +39,15 @@ class Group:
             self._record.add("best", start, circuit=self.name, **reply)
         return reply
 
+    def cancel_pairs(self, root: str, count: int, node: str) -> int:
+        """Saves diffs through `node` that cancel the first pairs of `cx`. Returns how many were."""
+        rule = "cx 0 1; cx 0 1 -> nothing"
+        pairs = ([f"{root}:{2 * n}", f"{root}:{2 * n + 1}"] for n in range(count))
+        lines = "".join(json.dumps({"rule": rule, "consumes": pair}) + "\n" for pair in pairs)
+        program = self.client.program
+        words = ("store", "save", self.address, "--node", node, "--cluster", program.cluster_file)
+        return sum(line["status"] == "saved" for line in program.must(*words, stdin=lines).lines())
+
     def watch(self) -> Callable[[], None]:
         """Keeps one client reading the best. `watched` is its last line. Returns what stops it."""
         start = self._record.now()

@@ -2,6 +2,7 @@
 
 import gzip
 import hashlib
+import itertools
 import json
 import lzma
 import re
@@ -88,7 +89,7 @@ class Job:
         self.inputs, self.out = self._folder / "in", self._folder / "out"
         self.inputs.mkdir(parents=True)
         self.names: list[str] = []
-        self._fetches = 0
+        self._fetches = itertools.count(1)
         for index, gates in enumerate(sizes):
             self.generate(f"c{index}.qasm", "--gates", gates, "--seed", 100 * seed + index)
         if small:
@@ -203,6 +204,8 @@ class Job:
         """Returns once every circuit has finished. Control must be there by the deadline."""
         while self.elapsed() < self.seconds and self.progress().get("state") != "finished":
             time.sleep(0.5)
+        if self.progress().get("state") == "running":
+            self.fetch(is_overdue=True)
         self._end_by("wait")
 
     def wait_in_vain(self) -> None:
@@ -291,16 +294,18 @@ class Job:
         ending |= {"command": "optimize", "allowed_seconds": self.seconds}
         self._note_results(self.out, self._start, self._end, ending)
 
-    def fetch(self) -> list[Path]:
+    def fetch(self, is_overdue: bool = False) -> list[Path]:
         """Records what `fetch` writes, and returns the circuits among it."""
-        self._fetches += 1
-        out, start = self._folder / f"fetch{self._fetches}", self._record.now()
+        out, start = self._folder / f"fetch{next(self._fetches)}", self._record.now()
         words = ("fetch", str(self.id()), "--out", out)
         reply = self._client.program.ask(*words)
         if "stored by a release before" in reply.stderr:
             reply = self._client.program.ask(*words, "--inputs", self.inputs, "--coupling", "auto")
         ending = {"command": "fetch", "code": reply.code, "said": reply.stderr}
-        self._note_results(out, start, self._record.now(), ending)
+        end = self._record.now()
+        if is_overdue:
+            self._record.add("overdue", start, job=self.name)
+        self._note_results(out, start, end, ending)
         return list(out.glob("*.qasm"))
 
     def export(self, group: Group) -> None:

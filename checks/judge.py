@@ -12,6 +12,7 @@ from checks import (
     judge_jobs,
     judge_ledger,
     judge_outings,
+    judge_results,
     judge_rounds,
     judge_service,
     judge_spot,
@@ -33,6 +34,7 @@ JUDGES = (
     judge_contents,
     judge_ledger,
     judge_service,
+    judge_results,
     judge_fleet,
     judge_spot,
 )

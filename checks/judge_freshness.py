@@ -7,9 +7,6 @@ from collections.abc import Iterator
 from checks.evidence import Evidence, Finding, Violation, within
 from checks.record import Json
 
-CLOSING_SECONDS = 3
-"""A selection that is saved so near to the end may come after the owner's last look."""
-
 
 def a_fresh_read_is_no_worse_than_any_before(record: Evidence) -> Iterator[Finding]:
     """Whichever client saw the earlier one, and even if that was stale."""
@@ -25,24 +22,13 @@ def a_fresh_read_is_no_worse_than_any_before(record: Evidence) -> Iterator[Findi
 
 
 def nothing_beats_a_final_result(record: Evidence) -> Iterator[Finding]:
-    """No result or fresh read does. After a fault, a late read may have gone without control."""
+    """No result or read does, fresh or stale."""
     finals = {g["circuit"]: g for g in reversed(record("graph")) if record.is_final(g)}
     for circuit, final in finals.items():
-        job = final["job"]
-        better = [r for r in record.reads(circuit) if record.rank(r) < record.rank(final)]
-        ends = [final["end"], *(e["end"] for e in record("result", job=job, command="optimize"))]
-        ends += (e["end"] + e["allowed_seconds"] for e in record("submitted", job=job))
-        closing = min(ends) - CLOSING_SECONDS
-        faults = (each for each in record("fault") if each["action"] != "start")
-        had_fault = any(fault["start"] < final["end"] for fault in faults)
-        is_calm = record.timed and (record("calm", job=job) or not had_fault)
-        excused = [r for r in better if r["kind"] == "best" and r["stale"] and r["end"] >= closing]
-        owed = [r for r in better if is_calm or r not in excused]
-        if better:
-            best = min(owed or better, key=record.rank)
+        best = min(record.reads(circuit), key=record.rank)
+        if record.rank(best) < record.rank(final):
             what = f"it was final at {record.rank(final)}, and a read at {best['end']:.2f} s"
-            what += f" gave {record.rank(best)}"
-            yield Violation("final", what, final) if owed else f"{circuit}: {what}"
+            yield Violation("final", f"{what} gave {record.rank(best)}", final)
 
 
 def an_upgrade_keeps_the_best(record: Evidence) -> Iterator[Finding]:

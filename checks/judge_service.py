@@ -6,11 +6,14 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from checks.evidence import Evidence, Finding, Violation
+from checks.record import Json
 
 LATE_SECONDS = 30
-"""A fault this near to the deadline may make a result so much later."""
-POSTPONED_SECONDS = 15
-"""Circuits are postponed 10 s after the deadline, and control takes 5 s to miss a node."""
+"""A fault this near to the deadline may make a result final so much later."""
+POSTPONED_SECONDS = 10 + 1
+"""Circuits are postponed 10 s after the deadline, by a clock that control logs each second."""
+MISSED_SECONDS = 5
+"""Control takes so long to miss a node."""
 URGENT_SECONDS = 5
 
 
@@ -51,6 +54,12 @@ def a_reported_best_is_kept(record: Evidence) -> Iterator[Finding]:
             yield Violation("4", f"it is final at {count}, but was reported at {least}", final)
 
 
+def postponed_by(record: Evidence, job: Json, seen: Json) -> float:
+    """When a job that is held up must have been postponed, by the faults before `seen`."""
+    missed = (f["end"] + MISSED_SECONDS for f in record("fault") if f["end"] < seen["end"])
+    return float(max([job["end"] + job["allowed_seconds"], *missed]) + POSTPONED_SECONDS)
+
+
 def a_submitted_job_is_final_on_time(record: Evidence) -> Iterator[Finding]:
     """Unless control is away then, in which case `jobs` does not answer."""
     for job in record("submitted") if record.timed else ():
@@ -60,7 +69,10 @@ def a_submitted_job_is_final_on_time(record: Evidence) -> Iterator[Finding]:
             last = max(faults, default=-math.inf)
             limit = max(due, last) + LATE_SECONDS if last > due - LATE_SECONDS else due
             if record("held up", job=job["job"]):
-                limit = max(limit, due + POSTPONED_SECONDS)
+                limit = max(limit, postponed_by(record, job, seen))
+            is_early = seen["end"] < job["start"] + job["allowed_seconds"]
+            if is_early and any(each["state"] == "postponed" for each in seen["details"]):
+                yield Violation("postponed", "it is postponed before its deadline", seen)
             if seen["state"] != "finished" and seen["start"] > limit:
                 yield Violation("deadline", f"it runs {seen['start'] - due:.1f} s late", seen)
         running = [s for s in record("progress", job=job["job"]) if s["state"] != "finished"]

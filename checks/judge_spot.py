@@ -4,14 +4,14 @@ from collections.abc import Iterator
 
 from checks import programs, simulator
 from checks.evidence import Evidence, Finding, Violation, within
-from checks.judge_service import POSTPONED_SECONDS
+from checks.judge_service import postponed_by
 
 SUCCESSION_SECONDS = 15
 NOTICE_SECONDS = 18
 STALLED_SECONDS = 7
 """A node tries a small write each second, and is stalled once those have failed for 5 s."""
-TIMEOUT_SECONDS = 10
-"""So long `wait` tries to read the results of a job that has finished."""
+READING_SECONDS = 2
+"""`wait` reads each circuit's report before it exits."""
 
 
 def an_owner_that_is_held_up_is_replaced(record: Evidence) -> Iterator[Finding]:
@@ -53,7 +53,10 @@ def a_job_that_is_held_up_ends(record: Evidence) -> Iterator[Finding]:
         since = max(job["end"] + job["allowed_seconds"], event["start"])
         causes = [each["error"] for each in event["details"] if each["state"] == "postponed"]
         what = f"wait exited with {event['code']}, {event['end'] - since:.1f} s late: {causes}"
-        is_late = record.timed and event["end"] > since + POSTPONED_SECONDS + TIMEOUT_SECONDS
+        is_late = (
+            record.timed
+            and event["end"] > max(postponed_by(record, job, event), since) + READING_SECONDS
+        )
         is_sound = event["code"] == 1 and causes and all(causes) and not is_late
         yield what if is_sound else Violation("postponed", what, event)
 

@@ -57,20 +57,11 @@ def test_an_honest_record_passes() -> None:
 
 @pytest.mark.parametrize("label", ["early", "fetched", "late"])
 @pytest.mark.parametrize("stale", [False, True])
-def test_only_a_late_stale_read_may_beat_a_final_result(label: str, stale: bool) -> None:
+def test_no_read_may_beat_a_final_result(label: str, stale: bool) -> None:
     def doctor(events: list[Json]) -> None:
         Doctoring("late", "stale", stale, "").apply(events)
         Doctoring("calm", "kind", "figure", "").apply(events)
         Doctoring(label, "cost", BETTER, "").apply(events)
-
-    assert any("final:" in text for text in violations(doctor)) == (label != "late" or not stale)
-
-
-def test_with_no_fault_nothing_may_beat_a_final_result_in_any_scenario() -> None:
-    def doctor(events: list[Json]) -> None:
-        for label in ("calm", "fault"):
-            Doctoring(label, "kind", "figure", "").apply(events)
-        Doctoring("late", "cost", BETTER, "").apply(events)
 
     assert any("final:" in text for text in violations(doctor))
 

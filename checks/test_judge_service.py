@@ -72,6 +72,7 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
 
 LISTED = {"id": "7", "name": "j"}
 DOCTORINGS = [
+    Doctoring("second", "details.state", "postponed", "postponed: it is postponed before"),
     Doctoring("again", "hash", "other", "final: its bytes are not those"),
     Doctoring("fetched", "stale", True, "final: it is stale, but was final at 12"),
     Doctoring("again", "stale", True, "final: it is stale after wait"),

@@ -29,7 +29,7 @@ def violations(doctor: Callable[[list[Json]], object]) -> list[str]:
         event("succession", 20, "succession", start=6, how="stalled"),
         event("notice", 25, "notice", start=8, code=0),
         event("gone", 26, "gone", nodes=["w"], status={"nodes": nodes}),
-        event("held up", 45, "held up", start=10, job="j", code=1, details=details),
+        event("held up", 41, "held up", start=10, job="j", code=1, details=details),
         event("graph", 50, "graph", job="j", program=RESULT, verify={}),
         event("result", 50, "result", job="j")
         | {"report": {"circuits": [{"name": "x", "stopped": "min_gain"}]}},
@@ -48,7 +48,7 @@ DOCTORINGS = [
     Doctoring("notice", "start", 6, "notice: it exited with 0 after 19"),
     Doctoring("gone", "nodes", ["a"], "workers: status still shows ['a']"),
     Doctoring("held up", "code", 0, "postponed: wait exited with 0"),
-    Doctoring("held up", "end", 57, "postponed: wait exited with 1, 26.0 s late"),
+    Doctoring("held up", "end", 45, "postponed: wait exited with 1, 14.0 s late"),
     Doctoring("held up", "details.error", None, "late: [None]"),
     Doctoring("held up", "details.state", "failed", "late: []"),
     Doctoring("result", "report.circuits.stopped", "deadline", "min-gain: x was stopped by"),
