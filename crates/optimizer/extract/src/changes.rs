@@ -5,13 +5,14 @@ use std::collections::{HashSet, VecDeque};
 use regraft_circuit::Cost;
 use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Selection, SelectionId};
 
-use crate::exchange::{Exchange, MAX_EXCHANGE};
+use crate::exchange::Exchange;
 use crate::pool::Pool;
 
 /// A selection is saved, sent and checked whole. At this size those stages overlap in a flood, and a
 /// deadline finds little half done.
 const SELECTION_DIFFS: usize = 16_384;
-const _: () = assert!(SELECTION_DIFFS + 2 * MAX_EXCHANGE <= MAX_SELECTION_DIFFS);
+/// An exchange of more diffs than this is recorded in parts, each of which ends a selection.
+pub(crate) const PART_DIFFS: usize = MAX_SELECTION_DIFFS - SELECTION_DIFFS;
 
 #[derive(Clone, Copy, Debug)]
 struct Change {
@@ -44,17 +45,26 @@ impl Changes {
         self.cost
     }
 
-    /// Records an exchange that was made. Each has a gain, so each selection is cheaper than its parent.
+    /// Records an exchange that was made. Each has a gain, so each selection is cheaper than its parent, unless it
+    /// ends in the middle of one.
     pub fn record(&mut self, pool: &Pool, exchange: &Exchange) {
-        for (diffs, added) in [(&exchange.removed, false), (&exchange.added, true)] {
-            let change = |&diff| Change {
-                arrival: pool.entry(diff).arrival,
+        let removed = exchange.removed.iter().map(|&diff| (diff, false));
+        let changes = removed.chain(exchange.added.iter().map(|&diff| (diff, true)));
+        for (count, (diff, added)) in changes.enumerate() {
+            if count > 0 && count % PART_DIFFS == 0 {
+                self.seal();
+            }
+            let entry = pool.entry(diff);
+            self.open.push(Change {
+                arrival: entry.arrival,
                 id: pool.id(diff),
                 added,
-            };
-            self.open.extend(diffs.iter().map(change));
+            });
+            match added {
+                true => self.cost -= entry.effect.gain,
+                false => self.cost += entry.effect.gain,
+            }
         }
-        self.cost -= exchange.gain;
         if self.open.len() >= SELECTION_DIFFS {
             self.seal();
         }

@@ -12,12 +12,12 @@ use regraft_diff::{DepthBound, Margin, Timing};
 use regraft_rules::Library;
 use rustc_hash::FxHashMap;
 
-use crate::exchange::MAX_EXCHANGE;
+use crate::exchange::MAX_TOGETHER;
 use crate::pool::{DiffIx, Pool};
 use crate::sweep::Item;
 
 /// The most refused diffs that are remembered. The oldest gives way.
-const MAX_WAITING: usize = MAX_EXCHANGE;
+const MAX_WAITING: usize = MAX_TOGETHER;
 /// The visits to gates that a selection pays for while diffs wait.
 const VISITS_A_SELECTION: usize = 1 << 16;
 /// How often margins are made exact while tiles go once round the graph.

@@ -7,8 +7,10 @@ use rustc_hash::FxHashSet;
 
 use crate::pool::{DiffIx, Holder, Pool, Reader};
 
-/// The most diffs that one exchange adds, and the most that it removes.
-pub(crate) const MAX_EXCHANGE: usize = 4096;
+/// The most diffs that are tried together after they were refused one by one.
+pub(crate) const MAX_TOGETHER: usize = 4096;
+/// An exchange may evict so many diffs before their gates count against its [`Reach`].
+const FREELY_EVICTED: usize = 4096;
 
 /// A change to the chosen set.
 #[derive(Debug, Default)]
@@ -48,7 +50,7 @@ impl Exchange {
         };
         let mut seen = FxHashSet::default();
         exchange.add_ancestors(pool, &mut seen, reach, ancestors_gates, reader)?;
-        exchange.remove_descendants(pool, &mut seen, reach.removed_at_a_loss)?;
+        exchange.remove_descendants(pool, &mut seen, reach, ancestors_gates)?;
         let arrival = |&diff: &DiffIx| pool.summary(diff).map(|it| it.arrival);
         exchange.added.sort_unstable_by_key(arrival);
         (exchange.removed).sort_unstable_by_key(|diff| Reverse(arrival(diff)));
@@ -62,7 +64,7 @@ impl Exchange {
     pub fn to_add(pool: &mut Pool, diffs: &[DiffIx], reader: &mut Reader) -> Exchange {
         let mut all = Exchange::default();
         let (mut seen, mut spent) = (FxHashSet::default(), FxHashSet::default());
-        let mut room = MAX_EXCHANGE;
+        let mut room = MAX_TOGETHER;
         for &diff in diffs {
             if room == 0 || !pool.is_open(diff) || !seen.insert(diff) {
                 continue;
@@ -88,6 +90,22 @@ impl Exchange {
         }
         (all.added).sort_unstable_by_key(|&diff| pool.entry(diff).arrival);
         all
+    }
+
+    /// Its first `count` changes.
+    pub fn beginning(&self, pool: &Pool, count: usize) -> Exchange {
+        let removed = self.removed[..count.min(self.removed.len())].to_vec();
+        let added = self.added[..count - removed.len()].to_vec();
+        let gain = |all: &[DiffIx]| {
+            all.iter()
+                .map(|&it| pool.entry(it).effect.gain)
+                .sum::<Cost>()
+        };
+        Exchange {
+            gain: gain(&added) - gain(&removed),
+            removed,
+            added,
+        }
     }
 
     /// How many gates its diffs consume and make.
@@ -139,20 +157,25 @@ impl Exchange {
         &mut self,
         pool: &Pool,
         seen: &mut FxHashSet<DiffIx>,
-        patience: usize,
+        reach: Reach,
+        gates: &mut usize,
     ) -> Option<()> {
-        for next in 0..MAX_EXCHANGE {
-            let Some(&diff) = self.removed.get(next) else {
-                return Some(());
-            };
-            if next >= patience && self.gain <= Cost::ZERO {
-                break;
+        let mut next = 0;
+        while let Some(&diff) = self.removed.get(next) {
+            let summary = pool.summary(diff)?;
+            if next >= FREELY_EVICTED {
+                *gates += summary.size as usize;
             }
-            self.gain -= pool.summary(diff)?.gain;
+            let has_lost = next >= reach.removed_at_a_loss && self.gain <= Cost::ZERO;
+            if has_lost || *gates > reach.ancestors_gates {
+                return None;
+            }
+            next += 1;
+            self.gain -= summary.gain;
             let children = pool.made(diff).filter_map(|gate| pool.spender(gate));
             self.removed
                 .extend(children.filter(|&child| seen.insert(child)));
         }
-        None
+        Some(())
     }
 }

@@ -4,6 +4,7 @@ mod leasing;
 mod offering;
 mod retrying;
 mod settling;
+mod untangling;
 mod weighing;
 
 use std::collections::{HashSet, VecDeque};
@@ -56,6 +57,7 @@ pub struct Extractor {
     wear: Wear,
     /// Diffs whose components are to be solved, oldest first.
     unsettled: VecDeque<DiffIx>,
+    is_tangled: bool,
     /// Work on components that is paid for. A large component leaves a debt.
     work_allowed: isize,
     ration: Ration,
@@ -110,6 +112,7 @@ impl Extractor {
             depth: None,
             changes,
             unsettled: VecDeque::new(),
+            is_tangled: false,
             work_allowed: 0,
             ration: Ration::default(),
             stats: Stats::default(),
@@ -140,7 +143,7 @@ impl Extractor {
     }
 
     /// Has old diffs shelved, and neither frozen nor forgotten. Through [`Self::offer_from`] it then
-    /// chooses just as if its pool had no bound. It keeps about 100 bytes for each diff, 4 for each gate
+    /// chooses just as if its pool had no bound. It keeps about 120 bytes for each diff, 4 for each gate
     /// that one makes, and 50 for each gate that an unchosen one consumes.
     pub fn with_shelf(mut self) -> Extractor {
         self.pool.open_shelf();

@@ -8,6 +8,7 @@
 //! | `exchange` | one diff with its unchosen ancestors, against what it would evict |
 //! | `ration` | a bound on the work for exchanges that lose |
 //! | `component`, `solve` | the best choice among diffs that conflict with each other |
+//! | `tangle`, `elimination` | the exact choice among any number of them, if their conflicts are narrow |
 //! | `depth` | the bound on depth, for selections and for tiles |
 //! | `changes` | the record of exchanges, written out as selections |
 //! | `sweep` | tiles and their leases |
@@ -18,6 +19,7 @@ mod best;
 mod changes;
 mod component;
 mod depth;
+mod elimination;
 mod exchange;
 mod extractor;
 mod partition;
@@ -27,6 +29,7 @@ mod set;
 mod solve;
 mod stats;
 mod sweep;
+mod tangle;
 
 pub use extractor::Extractor;
 pub use partition::{cut_edges, partition, plan_chain, plan_cut, split};

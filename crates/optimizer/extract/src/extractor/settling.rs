@@ -53,6 +53,7 @@ impl Extractor {
 
     pub(super) fn unsettle(&mut self, diff: DiffIx) {
         self.doubt();
+        self.is_tangled = true;
         if !self.pool.set_unsettled(diff, true) {
             self.unsettled.push_back(diff);
         }
@@ -85,6 +86,7 @@ impl Extractor {
         self.ration.drop_backlog();
         self.depth.iter_mut().for_each(Depth::rest);
         self.keep_unsettled(0);
+        self.is_tangled = false;
     }
 
     fn keep_unsettled(&mut self, newest: usize) {

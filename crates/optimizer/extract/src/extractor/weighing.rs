@@ -1,12 +1,13 @@
 //! Weighs one diff against all that it would evict, and makes the exchanges that gain.
 
-use regraft_circuit::Cost;
+use regraft_circuit::{Cost, NonClifford};
 use regraft_diff::graph::Node;
 
 use super::Extractor;
 use crate::allowance::{by_kind, is_reserve};
 use crate::best::Refusal;
-use crate::exchange::{Exchange, MAX_EXCHANGE, Reach};
+use crate::changes::PART_DIFFS;
+use crate::exchange::{Exchange, Reach};
 use crate::pool::{DiffIx, Entry, Fate, GateIx, Reader};
 
 /// A new diff that loses is weighed against at most so many others as it arrives.
@@ -23,7 +24,7 @@ impl Extractor {
             return self.pool.claim(diff);
         }
         let reach = Reach {
-            added: MAX_EXCHANGE,
+            added: usize::MAX,
             ancestors_gates: self.ration.reach(),
             removed_at_a_loss: REMOVED_AT_A_LOSS,
         };
@@ -64,8 +65,8 @@ impl Extractor {
         }
     }
 
-    /// Makes an exchange that gains, or changes nothing.
-    pub(super) fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
+    /// Opens an exchange that breaks no bound, and returns the rotations that it leaves.
+    fn open(&mut self, exchange: &Exchange) -> Result<NonClifford, Refusal> {
         let spare = self.allowance.after(&self.pool, exchange);
         if spare.is_overdrawn() {
             return Err(Refusal::Rotations(by_kind(spare).map(|left| left < 0)));
@@ -75,6 +76,20 @@ impl Extractor {
             self.best.abort(&mut self.pool);
             return Err(Refusal::Depth);
         }
+        Ok(spare)
+    }
+
+    /// Makes an exchange that gains, or changes nothing.
+    pub(super) fn make(&mut self, exchange: &Exchange) -> Result<(), Refusal> {
+        // Replicas check the graph after each of its parts.
+        for count in (PART_DIFFS..exchange.removed.len() + exchange.added.len()).step_by(PART_DIFFS)
+        {
+            self.open(&exchange.beginning(&self.pool, count))?;
+            self.best.abort(&mut self.pool);
+            (self.depth.iter_mut())
+                .for_each(|it| it.follow(&self.library, &self.best.graph, &self.wires));
+        }
+        let spare = self.open(exchange)?;
         self.best.commit();
         self.stats.doubtful += u64::from(self.pool.has_forgotten_watchers);
         if let Some(mut woken) = self.allowance.settle(spare) {

@@ -19,6 +19,11 @@ impl GateIndex {
         self.0.get(&gate).map_or(&[], |listed| listed)
     }
 
+    /// Those for which some diff is listed.
+    pub fn gates(&self) -> impl Iterator<Item = GateIx> {
+        self.0.keys().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -3,7 +3,7 @@
 //! A shelved diff keeps its number, its gates' holders, its claims and its references. Only its
 //! [`Entry`] goes, which has its circuits and the gates that it consumes.
 
-use regraft_circuit::{Cost, GateSet};
+use regraft_circuit::{Cost, GateSet, NonClifford};
 use regraft_diff::Placed;
 use rustc_hash::FxHashMap;
 
@@ -18,6 +18,7 @@ pub type Archive<'a> = &'a mut dyn FnMut(u32) -> Option<Placed>;
 pub(crate) struct Summary {
     pub arrival: u64,
     pub gain: Cost,
+    pub rotations_saved: NonClifford,
     /// See [`Entry::size`].
     pub size: u32,
     pub fate: Fate,
@@ -44,6 +45,7 @@ impl Entry {
         Summary {
             arrival: self.arrival,
             gain: self.effect.gain,
+            rotations_saved: self.effect.rotations_saved,
             size: self.size() as u32,
             fate: self.fate,
             claiming: self.claiming,
@@ -91,6 +93,12 @@ impl Pool {
     /// Of a diff in the pool or on the shelf. `None` if it is frozen or forgotten.
     pub fn summary(&self, diff: DiffIx) -> Option<Summary> {
         (self.get(diff).map(Entry::summary)).or_else(|| self.shelf.get(diff))
+    }
+
+    /// Every diff in the pool or on the shelf.
+    pub fn summaries(&self) -> impl Iterator<Item = (DiffIx, Summary)> {
+        let diffs = (0..self.makers.len() as u32).map(DiffIx);
+        diffs.filter_map(|diff| Some((diff, self.summary(diff)?)))
     }
 
     /// Brings the diff back from the shelf, unless it is in the pool. `None` if that cannot be done.

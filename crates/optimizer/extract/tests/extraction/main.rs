@@ -5,5 +5,6 @@ mod depth;
 mod order;
 mod rotations;
 mod shelf;
+mod tangles;
 mod tiles;
 mod world;

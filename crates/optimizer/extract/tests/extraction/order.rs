@@ -57,7 +57,7 @@ fn assert_every_order_gives(least: Cost, root: &Snapshot, diffs: &[Placed], case
 }
 
 /// The least cost that any subset of `diffs` leaves on one wire, where there are no cycles.
-fn brute_force(root: &Snapshot, diffs: &[Placed]) -> Cost {
+pub fn brute_force(root: &Snapshot, diffs: &[Placed]) -> Cost {
     let gate_set = library().gate_set();
     let t_count = |circuit| NonClifford::of(circuit, gate_set).t;
     let cost_of = |subset: u32| {
@@ -79,7 +79,7 @@ fn brute_force(root: &Snapshot, diffs: &[Placed]) -> Cost {
 }
 
 /// Replaces a run of rotations by any other, since an extractor reads no proof.
-fn replace(ids: &[GateId], before: &[u64], after: &[u64]) -> Placed {
+pub fn replace(ids: &[GateId], before: &[u64], after: &[u64]) -> Placed {
     let rewrite = Rewrite::new(rotations(before), rotations(after), Vec::new());
     Placed::new(Arc::new(rewrite.unwrap()), ids.into(), Vec::new())
 }
@@ -156,30 +156,6 @@ fn unrelated_merges_do_not_decide_who_gets_spare_t_gates() {
             }
             assert_eq!(cost_of(&root, &diffs, at_once), least, "case {seed}");
         }
-    }
-}
-
-/// One diff frees T gates, and each of many others spends a few for a gain of its own: a knapsack problem.
-#[test]
-#[should_panic(expected = "the order has decided")]
-fn known_issue_the_best_of_many_rivals_for_spare_t_gates_depends_on_their_order() {
-    for seed in 0..20 {
-        let rng = &mut SmallRng::seed_from_u64(seed);
-        let mut runs = vec![(vec![T; 40], vec![2 * T])];
-        runs.extend((0..30).map(|_| {
-            let (spent, gain) = (rng.random_range(1..9), rng.random_range(1..9));
-            (vec![2 * T; spent + gain], vec![T; spent])
-        }));
-        let all = rotations(&Vec::from_iter(runs.iter().flat_map(|it| it.0.clone())));
-        let root = Snapshot::of_root(all.clone(), root_id(&all, library().id()));
-        let mut ids = &root.ids[..];
-        let mut diffs =
-            Vec::from_iter(runs.iter().map(|(before, after)| {
-                replace(ids.split_off(..before.len()).unwrap(), before, after)
-            }));
-        let first = cost_of(&root, &diffs, 1);
-        diffs.reverse();
-        assert_eq!(cost_of(&root, &diffs, 1), first, "the order has decided");
     }
 }
 
