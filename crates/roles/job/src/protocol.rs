@@ -66,6 +66,8 @@ pub enum Ask {
     Weigh,
     /// Passed on as [`Ask::Tally`] to the replica in this seat, which the asker cannot reach. Any replica does so.
     TallyAt(u8),
+    /// Answered like [`Ask::Weighing`]. A reader waits, so a steward is to review the saved diffs though others still come.
+    Review,
 }
 
 /// How far extraction has come with a group's diffs, as one replica knows it.
@@ -73,16 +75,12 @@ pub enum Ask {
 pub struct Weighing {
     /// The replica's entries.
     pub holdings: Holdings,
-    /// How many diffs it holds, saved or not.
-    pub diffs: u64,
     /// How many of the first, in its own order, a steward has weighed, with all that came of them saved.
     pub weighed: u64,
     /// Likewise, with no review of them to come.
     pub reviewed: u64,
     /// Whether the replica's steward is in office.
     pub leads: bool,
-    /// Whether that has workers, so that a review must wait.
-    pub is_searching: bool,
     /// Whether an earlier release has closed the group.
     pub is_closed: bool,
 }

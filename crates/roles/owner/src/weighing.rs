@@ -33,18 +33,12 @@ struct Witness {
     needed: Option<u64>,
 }
 
-impl Witness {
-    fn has(&self, diffs: u64) -> bool {
-        self.needed.is_some_and(|needed| needed <= diffs)
-    }
-}
-
 /// What the replicas of one group have said, by seat.
 struct Poll {
     seats: Vec<Option<Witness>>,
     /// The latest that any has told of.
     generations: Generations,
-    /// Whether it is for a circuit's end. Otherwise a review is not waited for while the search goes on.
+    /// Whether it is for a circuit's end. Otherwise diffs may still come, and a review has to be asked for.
     is_final: bool,
     /// Whether a steward has answered in the last round.
     hears_steward: bool,
@@ -89,27 +83,22 @@ impl Poll {
         }
     }
 
-    /// The seat of the `steward` is given if that has just answered.
-    fn is_met(&self, steward: Option<usize>) -> bool {
-        let steward = steward.and_then(|seat| self.seats[seat].as_ref());
-        let is_searching = steward.is_some_and(|it| it.last.is_searching);
+    fn is_met(&self) -> bool {
         let mut witnesses = self.seats.iter().flatten();
-        // A replica that only catches up with another is no sign of a search.
-        let at_first = witnesses.clone().map(|it| it.first.diffs).max();
-        witnesses.any(|it| {
-            let will_do = !self.is_final && (is_searching || Some(it.last.diffs) > at_first);
-            it.has(it.last.reviewed) || (will_do && it.has(it.last.weighed))
-        })
+        witnesses.any(|it| it.needed.is_some_and(|needed| needed <= it.last.reviewed))
     }
 
     /// Takes one round of answers, and tells whether they end the wait.
     async fn round(&mut self, client: &Client, group: &GroupSpec) -> bool {
-        let ask = |(seat, node)| async move {
-            (seat, ask_node(client, node, group.id, &Ask::Weighing).await)
+        let question = &match self.is_final {
+            true => Ask::Weighing,
+            false => Ask::Review,
         };
+        let ask =
+            |(seat, node)| async move { (seat, ask_node(client, node, group.id, question).await) };
         let mut answers: FuturesUnordered<_> = group.replicas.iter().enumerate().map(ask).collect();
-        let (mut heard, mut steward) = (0, None);
-        while !self.is_met(steward) {
+        let (mut heard, mut hears_steward) = (0, false);
+        while !self.is_met() {
             let next = match heard < self.generations.quorum(self.seats.len()) {
                 true => answers.next().await,
                 false => timeout(STRAGGLING, answers.next()).await.ok().flatten(),
@@ -119,13 +108,13 @@ impl Poll {
                     return true;
                 }
                 Some((seat, Ok(Answer::Weighing(answer)))) => {
-                    steward = answer.leads.then_some(seat).or(steward);
+                    hears_steward |= answer.leads;
                     self.hear(seat, answer);
                     heard += 1;
                 }
                 Some(_) => {}
                 None => {
-                    self.hears_steward = steward.is_some();
+                    self.hears_steward = hears_steward;
                     return false;
                 }
             }
@@ -202,8 +191,7 @@ pub async fn drain(client: &Client, group: &GroupSpec, patience: Duration) -> Vo
     Vouched::ByAll
 }
 
-/// Returns once extraction has weighed the diffs that `group` has saved so far. While it is searched, a
-/// review is not waited for.
+/// Returns once extraction has weighed the diffs that `group` has saved so far, and owes no review of them.
 pub async fn weighed(client: &Client, group: &GroupSpec) {
     Poll::run(client, group, None).await;
 }
@@ -266,11 +254,11 @@ mod tests {
         let mut poll = Poll::new(5, true);
         (1..5).for_each(|seat| poll.hear(seat, answer([3, 1], 0)));
         poll.hear(0, answer([9, 0], 9));
-        assert!(!poll.is_met(None));
+        assert!(!poll.is_met());
         poll.hear(0, answer([10, 1], 10));
-        assert!(!poll.is_met(None));
+        assert!(!poll.is_met());
         poll.hear(0, answer([20, 1], 11));
-        assert!(poll.is_met(None));
+        assert!(poll.is_met());
     }
 
     #[test]
@@ -279,9 +267,9 @@ mod tests {
         open.holdings.is_halted = false;
         (0..2).for_each(|seat| poll.hear(seat, answer([3, 1], 4)));
         poll.hear(2, open);
-        assert!(!poll.is_met(None));
+        assert!(!poll.is_met());
         poll.hear(2, answer([3, 1], 4));
-        assert!(poll.is_met(None));
+        assert!(poll.is_met());
     }
 
     #[test]
@@ -291,27 +279,24 @@ mod tests {
         (0..2).for_each(|seat| poll.hear(seat, answer([3, 1], 4)));
         poll.hear(2, moved.clone());
         poll.hear(0, answer([3, 1], 4));
-        assert!(!poll.is_met(None));
+        assert!(!poll.is_met());
         poll.hear(3, moved);
-        assert!(poll.is_met(None));
+        assert!(poll.is_met());
     }
 
     #[test]
-    fn a_read_does_without_a_review_only_on_a_sign_of_search() {
-        let unreviewed = |diffs| Weighing {
-            diffs,
-            reviewed: 0,
+    fn other_diffs_that_arrive_do_not_excuse_a_review() {
+        let with = |diffs, reviewed| Weighing {
+            reviewed,
             ..answer([diffs, 0], diffs)
         };
         let mut poll = Poll::new(5, false);
-        (1..4).for_each(|seat| poll.hear(seat, unreviewed(4)));
-        // A steward that has just started, and a replica that was behind.
-        poll.hear(0, answer([4, 0], 0));
-        assert!(!poll.is_met(Some(0)));
-        (3..5).for_each(|diffs| poll.hear(4, unreviewed(diffs)));
-        assert!(!poll.is_met(None));
-        poll.hear(4, unreviewed(5));
-        assert!(poll.is_met(None));
+        for diffs in 4..8 {
+            (0..5).for_each(|seat| poll.hear(seat, with(diffs, 3)));
+            assert!(!poll.is_met());
+        }
+        poll.hear(0, with(9, 4));
+        assert!(poll.is_met());
     }
 
     #[test]
@@ -327,7 +312,7 @@ mod tests {
                     },
                 )
             });
-            assert!(!poll.is_met(None));
+            assert!(!poll.is_met());
         }
     }
 }

@@ -180,11 +180,9 @@ impl Mailbox {
         let (status, notices) = (self.group.status(), self.notices.lock());
         status.is_caught_up().then_some(Weighing {
             holdings: self.group.holdings(),
-            diffs: status.stats.held,
             weighed: notices.weighed,
             reviewed: notices.reviewed,
             leads: notices.leads,
-            is_searching: notices.is_searching,
             is_closed: status.stats.is_closed,
         })
     }
@@ -217,6 +215,12 @@ impl Mailbox {
                 Answer::Done
             }
             Ask::Weighing => self.weighing().map_or_else(elsewhere, Answer::Weighing),
+            Ask::Review => self.weighing().map_or_else(elsewhere, |it| {
+                if it.leads && it.reviewed < it.holdings.saved_diffs {
+                    let _full = self.inputs.try_send(Input::Review(it.holdings.saved_diffs));
+                }
+                Answer::Weighing(it)
+            }),
             Ask::Echo | Ask::Vitals | Ask::Unreached | Ask::TallyAt(_) => elsewhere(),
         };
         answer.to_bytes()

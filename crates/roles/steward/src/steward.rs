@@ -83,6 +83,12 @@ pub struct Steward {
     volume: Volume,
     /// How many diffs had been read when the last saved selection was made, and the one after it.
     selected_diffs: (u32, u32),
+    /// How many had been read when the extractor was last in no doubt about any.
+    cleared_diffs: u32,
+    /// That count for the same two selections.
+    selected_cleared: (u32, u32),
+    /// How many a reader has wanted reviewed, and when one last did.
+    wanted: (u64, u64),
     last_needed_ms: u64,
     settled_ms: u64,
     arrivals: Arrivals,
@@ -159,8 +165,7 @@ impl Steward {
                 self.saved_gain = start.gain();
             }
             self.extraction = Some(Extraction::new(start, self.name.wrapping_add(self.granted)));
-            self.handover = Handover::new(now_ms + self.grace_ms);
-            self.leases.grace_ms = self.grace_ms;
+            self.forget_leases(now_ms);
         }
         let Some(Extraction {
             extractor,
@@ -184,6 +189,20 @@ impl Steward {
         self.read_diffs = news.read;
         self.last_needed_ms = now_ms;
         self.note_cost();
+    }
+
+    /// For a new extractor, which has cut no tile. Those who hold one will have to claim it.
+    fn forget_leases(&mut self, now_ms: u64) {
+        self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
+        self.handover = Handover::new(now_ms + self.grace_ms);
+        self.leases = Leases::default();
+        self.leases.grace_ms = self.grace_ms;
+    }
+
+    fn note_cleared(&mut self) {
+        if (self.extraction.as_ref()).is_some_and(|it| it.is_solved && !it.is_in_doubt()) {
+            self.cleared_diffs = self.read_diffs;
+        }
     }
 
     fn note_cost(&mut self) {
@@ -214,13 +233,21 @@ impl Steward {
     pub fn propose(&mut self, now_ms: u64) -> Option<Selection> {
         self.make_room(now_ms);
         let extraction = self.extraction.as_mut()?;
+        let was_in_doubt = extraction.is_in_doubt();
         let selection = extraction.propose(now_ms);
         // The first parts of a large change lack some of the gain.
-        if (selection.as_ref()).is_some_and(|it| it.cost <= extraction.extractor.cost()) {
-            self.selected_diffs.1 = self.read_diffs;
+        let is_whole =
+            (selection.as_ref()).is_some_and(|it| it.cost <= extraction.extractor.cost());
+        if extraction.is_in_doubt() && !was_in_doubt {
+            self.review_due_ms = Some(now_ms);
         }
         if extraction.saving || !self.leases.is_empty() {
             self.last_needed_ms = now_ms;
+        }
+        self.note_cleared();
+        if is_whole {
+            (self.selected_diffs.1, self.selected_cleared.1) =
+                (self.read_diffs, self.cleared_diffs);
         }
         self.note_cost();
         if !self.is_done() {
@@ -270,6 +297,7 @@ impl Steward {
             extraction.saving = false;
             if saved {
                 self.selected_diffs.0 = self.selected_diffs.1;
+                self.selected_cleared.0 = self.selected_cleared.1;
             } else {
                 self.rest();
                 self.read_diffs = 0;
@@ -287,21 +315,20 @@ impl Steward {
 
     /// Likewise, if no review of them is to come.
     pub fn reviewed_diffs(&self) -> u64 {
-        u64::from(self.read_diffs) * u64::from(self.is_done())
+        u64::from(match (self.is_done(), self.is_ahead()) {
+            (true, _) => self.read_diffs,
+            (_, true) => self.selected_cleared.0,
+            (_, false) => self.cleared_diffs,
+        })
     }
 
     /// Whether nothing more will come of the diffs that have been read.
     fn is_done(&self) -> bool {
-        !self.is_ahead() && !(self.extraction.as_ref()).is_some_and(Extraction::needs_review)
+        !self.is_ahead() && !(self.extraction.as_ref()).is_some_and(Extraction::is_in_doubt)
     }
 
     fn is_ahead(&self) -> bool {
         (self.extraction.as_ref()).is_some_and(|it| it.saving || it.next_selection_ms().is_some())
-    }
-
-    /// Whether the search is known to go on, so that a review must wait.
-    pub fn is_searching(&self) -> bool {
-        self.has_workers() && !self.is_halted
     }
 
     /// Whether the steward holds an extractor.
@@ -315,6 +342,10 @@ impl Steward {
         if !self.is_done() {
             self.read_diffs = 0;
         }
+        // What no saved selection has is lost with the extractor.
+        (self.selected_diffs.1, self.selected_cleared.1) =
+            (self.selected_diffs.0, self.selected_cleared.0);
+        self.cleared_diffs = 0;
         self.name = self.name.wrapping_add(u64::from(!self.leases.is_empty()));
         self.earlier_undone = self.undone_gain();
         (self.extraction, self.review, self.review_due_ms) = (None, None, None);

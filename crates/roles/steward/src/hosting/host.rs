@@ -57,6 +57,8 @@ pub(super) enum Input {
     Overdue(Term),
     /// See [`Ask::Weigh`](regraft_job::protocol::Ask::Weigh).
     Weigh,
+    /// A reader waits until so many diffs are reviewed.
+    Review(u64),
 }
 
 /// What can be read without waking a steward, which may be busy.
@@ -69,7 +71,6 @@ pub(super) struct Notices {
     /// As in [`Weighing`](regraft_job::protocol::Weighing).
     pub weighed: u64,
     pub reviewed: u64,
-    pub is_searching: bool,
 }
 
 /// The end of something that was done in the background.
@@ -235,6 +236,7 @@ impl StewardHost {
                     Input::Call(call, reply) => self.calls.push((call, reply)),
                     Input::Overdue(term) => self.succession.complain(term, self.now_ms()),
                     Input::Weigh => self.is_deputy = true,
+                    Input::Review(diffs) => self.steward.want_review(diffs, self.now_ms()),
                 }
             }
         }
@@ -461,7 +463,6 @@ impl StewardHost {
         let mut notices = self.notices.lock();
         notices.weighed = notices.weighed.max(weighed);
         notices.reviewed = notices.reviewed.max(reviewed);
-        notices.is_searching = self.steward.is_searching();
     }
 
     fn post(&mut self) {

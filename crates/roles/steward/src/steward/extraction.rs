@@ -94,27 +94,44 @@ impl Extraction {
         self.reviewed < Some(doubts(&self.extractor))
     }
 
-    /// Goes on with the extractor of a review if that is cheaper, and tells whether it is.
+    /// Whether that is so, or conflicts have yet to be [solved as a whole](Extractor::untangle).
+    pub fn is_in_doubt(&self) -> bool {
+        self.needs_review() || self.extractor.is_tangled()
+    }
+
+    /// Solves the conflicts of the last diffs, ahead of the next selection.
+    pub fn solve(&mut self) {
+        if !std::mem::replace(&mut self.is_solved, true) {
+            self.extractor.solve();
+        }
+    }
+
+    /// Goes on with the extractor of a review if that is cheaper, and else gives the review back.
     pub fn conclude_review<L: Lender>(
         &mut self,
         lender: &mut L,
         mut review: Review,
-    ) -> Result<bool, L::Error> {
+    ) -> Result<Option<Review>, L::Error> {
+        review.untangle(lender)?;
         let is_cheaper = review.extractor.cost() < self.extractor.cost();
         let is_joined = match self.head {
             Some(head) if is_cheaper => review.join(lender, head)?,
             _ => false,
         };
-        if is_cheaper {
+        let left = if is_cheaper {
             self.head = self.head.filter(|_| is_joined);
             (self.extractor, self.is_first) = (review.into_extractor(), false);
-        } else if review.extractor.has_refused() {
-            self.extractor.note_refused_elsewhere();
-        }
+            None
+        } else {
+            if review.extractor.has_refused() {
+                self.extractor.note_refused_elsewhere();
+            }
+            Some(review)
+        };
         // The review has weighed those conflicts too. Solving one later would call for another.
         self.extractor.drop_backlog();
         self.reviewed = Some(doubts(&self.extractor));
-        Ok(is_cheaper)
+        Ok(left)
     }
 
     /// In a job of `job_ms`.

@@ -1,20 +1,19 @@
 //! A second extraction, from the bare root.
 //!
 //! An extractor can never evict what it began with, or what it has frozen to bound its memory. So
-//! once it has turned a diff away for that, and the circuit is quiet, all saved diffs are weighed
+//! once it has turned a diff away for that, and the circuit is quiet or a reader waits, all saved diffs are weighed
 //! afresh. The cheaper outcome stands, and the best does not depend on when an extractor began.
 //!
 //! A rival, child or sequel may come after any number of other diffs. So a review freezes and forgets
 //! nothing: old diffs are [shelved](Extractor::with_shelf), and read again when they bear on a choice.
 
 use regraft_diff::{DiffId, MAX_SELECTION_DIFFS, Placed, Rank, Selection};
-use regraft_extract::Extractor;
+use regraft_extract::{Archive, Extractor};
 use regraft_job::pace::{interrupted_review, review_ms};
 use regraft_job::protocol::LeaseAsk;
 
-use super::leases::Leases;
 use super::news::{Lender, old_diffs};
-use super::{LOOK_MS, Steward};
+use super::{IDLE_MS, LOOK_MS, Steward};
 
 /// How long a circuit has had no diff and no worker before a review begins.
 pub(super) const QUIET_MS: u64 = 1_000;
@@ -29,9 +28,9 @@ const GATES_A_TURN: u64 = 1 << 18;
 const BRIEF_MS: u64 = 1_000;
 
 /// What a review may take in all, for each gate of the root and for each diff.
-const BYTES: (u64, u64) = (170, 400);
+const BYTES: (u64, u64) = (170, 420);
 /// What it may take in one more turn: for each diff so far, as its tables grow, and for each new one.
-const TURN_BYTES: (u64, u64) = (150, 4_096);
+const TURN_BYTES: (u64, u64) = (170, 4_096);
 /// How long it waits before it begins again, if the node lacks that.
 const CROWDED_MS: u64 = 500;
 
@@ -93,6 +92,17 @@ pub(super) fn doubts(extractor: &Extractor) -> u64 {
     stats.stale + stats.unreached + stats.doubtful
 }
 
+/// Does `work` with the saved diffs as its archive, and returns how many it has read.
+fn reading<L: Lender>(lender: &mut L, work: impl FnOnce(Archive)) -> Result<u64, L::Error> {
+    let mut outcome = Ok(0);
+    work(&mut |number| {
+        *outcome.as_mut().ok()? += 1;
+        let diffs = old_diffs(lender, &[number]);
+        diffs.map_err(|error| outcome = Err(error)).ok()?.pop()
+    });
+    outcome
+}
+
 pub(super) struct Review {
     pub extractor: Extractor,
     /// Those of the diffs that have been read, by number.
@@ -129,15 +139,14 @@ impl Review {
             diffs.extend(more.into_iter().inspect(|placed| volume.add(placed)));
         }
         self.ids.extend(diffs.iter().map(|placed| placed.id));
-        let (mut outcome, mut read_again) = (Ok(end == saved), 0);
-        self.extractor.offer_from(diffs, &mut |number| {
-            outcome.as_ref().ok()?;
-            read_again += 1;
-            let diffs = old_diffs(lender, &[number]);
-            diffs.map_err(|error| outcome = Err(error)).ok()?.pop()
-        });
+        let read_again = reading(lender, |archive| self.extractor.offer_from(diffs, archive))?;
         tracing::trace!(read = end, saved, read_again, "a review goes on");
-        outcome
+        Ok(end == saved)
+    }
+
+    /// See [`Extractor::untangle`].
+    pub fn untangle<L: Lender>(&mut self, lender: &mut L) -> Result<(), L::Error> {
+        reading(lender, |archive| self.extractor.untangle(archive)).map(drop)
     }
 
     /// The memory that the next turn may take, with so many diffs `saved`.
@@ -180,11 +189,24 @@ impl Review {
 }
 
 impl Steward {
-    /// Takes a review one step further, if one is called for and no worker is about. One that the end
+    /// Notes that a reader waits until the first so many `diffs` are [reviewed](Steward::reviewed_diffs). That is then done
+    /// though workers search and other diffs come.
+    pub fn want_review(&mut self, diffs: u64, now_ms: u64) {
+        self.wanted = (self.wanted.0.max(diffs), now_ms);
+        if self.is_review_wanted() {
+            self.review_due_ms = Some(self.crowded_until_ms);
+        }
+    }
+
+    fn is_review_wanted(&self) -> bool {
+        u64::from(self.cleared_diffs) < self.wanted.0.min(self.read_diffs.into())
+    }
+
+    /// Takes a review one step further, if one is called for, and is wanted or no worker is about. One that the end
     /// of the search or an interruption would have to wait for begins early, and then keeps up with the new diffs.
     /// One that finds no memory gives back what it has, and stays owed. Probes are told of that.
     pub fn review<L: Lender>(&mut self, lender: &mut L, now_ms: u64) -> Result<(), L::Error> {
-        let review = self.review.take();
+        let (review, is_wanted) = (self.review.take(), self.is_review_wanted());
         (self.review_due_ms, self.lacking_bytes) = (None, None);
         let Some(extraction) = &mut self.extraction else {
             return Ok(());
@@ -202,16 +224,23 @@ impl Steward {
             BRIEF_MS + interrupted_review(extraction.root_gates).as_millis() as u64;
         let is_early = is_near || (finish.is_some() && length_ms > interrupted_ms);
         let may_be_owed = is_near && finish.is_some_and(|it| it.is_too_short(weighing_ms));
-        if !extraction.needs_review() && !may_be_owed {
+        // A reader that has wanted one may well come again.
+        let (wanted_diffs, wanted_ms) = self.wanted;
+        let is_kept = review.is_some() && wanted_diffs > 0 && now_ms < wanted_ms + IDLE_MS;
+        let is_due = is_quiet || (is_wanted && extraction.is_in_doubt());
+        let goes_on = extraction.needs_review() || may_be_owed || (is_kept && !is_quiet);
+        if !goes_on && !extraction.is_in_doubt() {
             return Ok(());
         }
         self.review_due_ms = quiet_ms.map(|quiet_ms| quiet_ms.max(now_ms + look_ms));
-        if !is_quiet && !is_early {
+        if !is_due && !(goes_on && (is_early || is_kept)) {
             return Ok(());
         }
         let gates = extraction.root_gates as u64;
         let all_bytes = BYTES.0 * gates + BYTES.1 * u64::from(self.read_diffs);
         let bytes = (review.as_ref()).map_or(all_bytes, |it| it.turn_bytes(self.read_diffs));
+        let last_bytes = Extractor::untangling_bytes(self.read_diffs);
+        let bytes = u64::from(goes_on) * bytes + u64::from(is_due) * last_bytes;
         let may_ask = now_ms >= self.crowded_until_ms;
         let Some(_room) = may_ask.then(|| lender.set_aside(bytes)).flatten() else {
             if may_ask {
@@ -220,10 +249,17 @@ impl Steward {
             }
             self.review_due_ms = Some(self.crowded_until_ms);
             // An interruption that may never come is not worth a takeover.
-            self.lacking_bytes =
-                (is_quiet || is_near).then_some(all_bytes + super::EXTRACTOR_BYTES_A_GATE * gates);
+            let all_bytes = all_bytes + last_bytes + super::EXTRACTOR_BYTES_A_GATE * gates;
+            self.lacking_bytes = (is_quiet || is_near).then_some(all_bytes);
             return Ok(());
         };
+        if !goes_on {
+            extraction.solve();
+            extraction.extractor.untangle(&mut |_| None);
+            self.review_due_ms = extraction.is_in_doubt().then_some(now_ms);
+            self.note_cleared();
+            return Ok(());
+        }
         let review = match review {
             None => Review::begin(lender, self.name)?,
             review => review,
@@ -234,17 +270,19 @@ impl Steward {
         if !review.advance(lender, self.read_diffs)? {
             self.stay_awake(now_ms);
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));
-        } else if !is_quiet || extraction.saving || extraction.next_selection_ms().is_some() {
+        } else if !is_due || extraction.saving {
             self.review = Some(review);
         } else {
-            self.review_due_ms = None;
-            if extraction.conclude_review(lender, review)? {
+            extraction.solve();
+            let left = extraction.conclude_review(lender, review)?;
+            if left.is_none() {
                 // Its counts are of all the diffs, and it has cut no tile.
                 self.earlier_undone = 0;
-                if self.is_halted {
-                    self.leases = Leases::default();
-                }
+                self.forget_leases(now_ms);
             }
+            self.review = left.filter(|_| !is_quiet);
+            self.review_due_ms.take_if(|_| self.review.is_none());
+            self.note_cleared();
         }
         Ok(())
     }

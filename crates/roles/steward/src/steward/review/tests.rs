@@ -11,6 +11,7 @@ use crate::steward::IDLE_MS;
 mod backlog;
 mod cycles;
 mod families;
+mod readers;
 mod rotations;
 
 const RULES: &str = "\
