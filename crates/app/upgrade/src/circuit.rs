@@ -159,8 +159,12 @@ impl ImportedCircuit {
     }
 
     async fn read(&self, group: GroupId) -> Result<Best, Error> {
-        let (client, group) = (&self.client, self.client.locate(group).await?);
-        weighed_best(client, &group, None, Some(client.patience())).await
+        let (client, usual) = (&self.client, self.client.locate(group).await?);
+        let confirmed = client.confirmed_seats(group).await;
+        let group = confirmed.as_ref().unwrap_or(&usual);
+        let mut best = weighed_best(client, group, None, Some(client.patience())).await?;
+        best.stale |= confirmed.is_none();
+        Ok(best)
     }
 
     async fn has_gain(&self, group: GroupId) -> bool {

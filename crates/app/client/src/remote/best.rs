@@ -21,7 +21,6 @@ use regraft_circuit::Cost;
 use regraft_control::{
     Absence, Circuit, CircuitId, Ending, JobKey, Kind, Region, Round, Seating, Stored,
 };
-use regraft_controller::Recency;
 use regraft_diff::Rank;
 use regraft_job::stored::{FileGroup, OwnerAddress, ReportRequest};
 use regraft_node::{Client, Error, GroupSpec};
@@ -30,7 +29,7 @@ use regraft_owner::weighing::weighed_best;
 use regraft_store::{Best, BlobId, GroupId, Wire, better};
 use tokio::time::{sleep, timeout};
 
-pub(super) use self::marks::missed_mark;
+pub(super) use self::marks::shortfall;
 
 /// The most that a read waits for control.
 const CONTROL_PATIENCE: Duration = Duration::from_secs(3);
@@ -457,8 +456,8 @@ impl BestReader {
         );
         let mut best = weighed_best(&self.client, &group, seen, patience).await?;
         if !best.stale && !is_stale {
-            // Three former holders that are cut off know nothing of a successor.
-            match self.confirmed_seats(id).await {
+            let client = self.client.with_patience(self.patience);
+            match client.confirmed_seats(id).await {
                 Some(seats) if seats == group => {}
                 Some(seats) => {
                     let read = weighed_best(&self.client, &seats, best.rank, patience).await;
@@ -471,11 +470,5 @@ impl BestReader {
             }
         }
         Ok(best)
-    }
-
-    async fn confirmed_seats(&self, id: GroupId) -> Option<GroupSpec> {
-        let (control, ids) = (self.client.control(), [id]);
-        let found = timeout(self.patience, control.locate_with(&ids, Recency::Confirmed)).await;
-        Some(self.client.learn(&found.ok()?.ok()?.pop()??))
     }
 }

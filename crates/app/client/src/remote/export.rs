@@ -18,7 +18,7 @@ use regraft_runtime::task::block_in_place;
 use regraft_runtime::thread::Pool;
 use regraft_store::{Libraries, Root};
 
-use super::best::{BestReader, Named, Reading, circuit_of, missed_mark};
+use super::best::{BestReader, Named, Reading, circuit_of, shortfall};
 use super::fetch::fetch_one;
 use super::shown::OUT_OF_REACH;
 
@@ -87,14 +87,11 @@ async fn export_bare(
 ) -> anyhow::Result<Exported> {
     let (mut reading, silence) = reader.read().await;
     silence.map_or(Ok(()), Err)?;
-    let missed = match reading.is_stale {
-        true => missed_mark(client, seating, &reading).await,
+    let shortfall = match reading.is_stale {
+        true => shortfall(client, seating, &reading).await,
         false => None,
     };
-    let shortfall = missed.map(|it| {
-        let (two_qubit, gates) = (it.two_qubit, it.gates);
-        format!("{OUT_OF_REACH}: a read has shown {two_qubit} two-qubit gates among {gates}")
-    });
+    let shortfall = shortfall.map(|cause| format!("{OUT_OF_REACH}: {cause}"));
     let group = &match reading.spare {
         Some(spare) => client.locate(spare).await?,
         None => group.clone(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use regraft_circuit::Cost;
 use regraft_control::{Applied, Command, NewGroup, Purpose, Refusal, Seating, Submission};
-use regraft_controller::Error as ControlError;
+use regraft_controller::{Error as ControlError, Recency};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
@@ -175,6 +175,14 @@ impl Client {
     /// Asks control where `group` is. One of which that knows nothing is [`Error::Deleted`].
     pub async fn locate(&self, group: GroupId) -> Result<GroupSpec, Error> {
         Ok(self.learn(&self.seating_by_control(group).await?))
+    }
+
+    /// Where `group` is by all that control has decided before now, if it says so in time. Three former holders that are cut
+    /// off know nothing of a successor, so no read is fresh without this.
+    pub async fn confirmed_seats(&self, group: GroupId) -> Option<GroupSpec> {
+        let (control, ids) = (self.control(), [group]);
+        let found = timeout(self.patience, control.locate_with(&ids, Recency::Confirmed)).await;
+        Some(self.learn(&found.ok()?.ok()?.pop()??))
     }
 
     async fn seating_by_control(&self, group: GroupId) -> Result<Seating, Error> {

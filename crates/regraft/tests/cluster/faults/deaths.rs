@@ -4,7 +4,7 @@ use regraft_control::Condition;
 use serde_json::Value;
 
 use super::healing::{QUICK_REPAIR, expect_on, healed};
-use crate::harness::{Cluster, Group, Probe, eventually, exchange, regraft, succeed};
+use crate::harness::{Cluster, Group, Probe, eventually, regraft, succeed};
 
 fn two_qubit(best: &Value) -> Option<i64> {
     best["cost"]["two_qubit"].as_i64()
@@ -18,11 +18,20 @@ fn apart_from_control(cluster: &Cluster, pairs: usize) -> Group<'_> {
     groups.find(is_apart).unwrap()
 }
 
-/// Exports the best of `group`, verifies it, and returns its count.
-fn export(cluster: &Cluster, group: &Group) -> Option<i64> {
+/// Exports the best of `group`, verifies it, and returns its count. It exits with 1 just if it has a `doubt`.
+fn export(cluster: &Cluster, group: &Group, doubt: &str) -> Option<i64> {
     let files = ["circuit.qasm", "best.qasm", "best.proof"].map(|name| cluster.path(name));
     let mut export = cluster.command(&["store", "export", group.field("group")]);
-    let exported = exchange(export.args(&files), &[]).remove(0);
+    let output = export.args(&files).output().unwrap();
+    let (code, said) = (
+        output.status.code(),
+        String::from_utf8_lossy(&output.stderr),
+    );
+    assert!(
+        code == Some((!doubt.is_empty()).into()) && said.contains(doubt),
+        "{output:?}"
+    );
+    let exported = serde_json::from_slice(&output.stdout).unwrap();
     succeed(regraft().arg("verify").args(&files));
     two_qubit(&exported)
 }
@@ -63,7 +72,7 @@ fn deaths_in_turn_lose_no_diff_that_was_saved_before_or_between_them() {
         circuit["best_cost"] == best["cost"] && circuit["diffs_saved"] == 3,
         "{circuit}"
     );
-    assert_eq!(export(&cluster, &group), Some(2));
+    assert_eq!(export(&cluster, &group, "control does not answer"), Some(2));
     holders.retain(|node| !first.contains(&node.as_str()));
     expect_on(&group, &holders, &saved);
 
@@ -112,7 +121,7 @@ fn a_group_of_ten_machines_heals_itself_after_deaths_in_turn_of_all_its_first_fi
         circuit["best_cost"] == best["cost"] && circuit["diffs_saved"] == 3,
         "{circuit}"
     );
-    assert_eq!(export(&cluster, &group), Some(2));
+    assert_eq!(export(&cluster, &group, ""), Some(2));
     saved.extend(group.save(&group.cancellations(3..4)));
     expect_on(&group, &seats, &saved);
 }

@@ -304,6 +304,16 @@ fn an_export_of_a_bare_group_is_held_to_what_a_fresh_read_has_shown() {
         assert_eq!(exported.reading.cost.unwrap().two_qubit, GATES as i64);
         let shortfall = exported.shortfall.context("it passes")?;
         assert!(shortfall.contains("38 two-qubit gates"), "{shortfall}");
+
+        // The client joins the two that lack the gain, where there is no control.
+        let holders = script.replicas(id).await?.into_iter();
+        let near = holders.filter(|it| !far.contains(it));
+        script.part(&Vec::from_iter(near.chain([script.nodes + 1])));
+        sleep(seconds(0.02)).await;
+        let exported = export("alone").await?;
+        assert_eq!(exported.reading.cost.unwrap().two_qubit, GATES as i64);
+        let shortfall = exported.shortfall.context("it passes without control")?;
+        assert!(shortfall.contains("control does not answer"), "{shortfall}");
         Ok(())
     });
 }

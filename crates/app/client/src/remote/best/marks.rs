@@ -1,4 +1,4 @@
-//! Holds the reads of a bare group or of a region to the best that any fresh read has shown, and those of a region
+//! Holds the reads of a bare group or of a region to the best that any fresh read or export has shown, and those of a region
 //! to what its owner has reported too.
 //!
 //! If all of a group's disks go back to one moment, its replicas agree, and so look whole. Only control can tell.
@@ -10,34 +10,32 @@ use regraft_owner::Picks;
 
 use super::{Reading, final_picks, in_time};
 
-/// The mark of `group`, unless control is silent.
-async fn mark_of(client: &Client, group: &Seating) -> Option<Reading> {
-    let (_, job) = (in_time(client, client.control().job(&group.job_id)).await).ok()?;
-    Some(Reading {
-        cost: job.attested.get(&group.group).copied().flatten(),
-        ..Reading::default()
-    })
-}
-
-/// The mark of `group`, if control tells of one that `saved` falls short of.
-pub(in crate::remote) async fn missed_mark(
+/// Why `saved` may be worse than the mark of `group`. If it is not, the mark is no worse than that from now on.
+pub(in crate::remote) async fn shortfall(
     client: &Client,
     group: &Seating,
     saved: &Reading,
-) -> Option<Cost> {
-    let mark = mark_of(client, group).await?;
-    mark.cost.filter(|_| mark.beats(saved))
+) -> Option<String> {
+    let Ok((_, job)) = in_time(client, client.control().job(&group.job_id)).await else {
+        return Some("control does not answer, and only it knows what reads have shown".into());
+    };
+    let mark = Reading {
+        cost: job.attested.get(&group.group).copied().flatten(),
+        ..Reading::default()
+    };
+    if saved.beats(&mark) {
+        let cause = client.attest(group.group, saved.cost).await.err()?;
+        return Some(format!("control has not recorded this one: {cause}"));
+    }
+    let Cost { two_qubit, gates } = mark.cost.filter(|_| mark.beats(saved))?;
+    Some(format!(
+        "a read has shown {two_qubit} two-qubit gates among {gates}"
+    ))
 }
 
-/// Whether `saved` is no worse than the mark of `group`, which is no worse than that from now on.
+/// Whether there is no [`shortfall`].
 pub(super) async fn uphold(client: &Client, group: &Seating, saved: &Reading) -> bool {
-    let Some(mark) = mark_of(client, group).await else {
-        return false;
-    };
-    match saved.beats(&mark) {
-        true => client.attest(group.group, saved.cost).await.is_ok(),
-        false => !mark.beats(saved),
-    }
+    shortfall(client, group, saved).await.is_none()
 }
 
 /// Whether `saved` is no worse than any selection of `region` that a cut, a report or a final result rests on.
