@@ -8,4 +8,4 @@
 
 **Wrong guess.** The test had failed twice before, and was taken for sound after four passes in a row.
 
-**Fix.** The test waits until each holder hides the group. It then passed 10 of 10 runs, beside 5 of 10 without the wait.
+**Fix.** The test waits until each holder hides the group. It then passed 10 of 10 runs, beside 5 of 10 without the wait. Seven other tests purged as soon, so that wait is now in `purge_job`, which all of them call.

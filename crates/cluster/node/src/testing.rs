@@ -63,6 +63,7 @@ pub async fn purge_job(client: &Client, id: &str) {
     let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(id).await else {
         panic!("{id} is not hidden");
     };
+    await_hiding(client, id).await;
     // No client's key may ask for that.
     let as_node = client.cluster().map(|cluster| {
         let network = Network::new(&cluster, Role::Node).expect("it has the nodes' key");
@@ -95,6 +96,23 @@ pub async fn purge_job(client: &Client, id: &str) {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
     panic!("{id} is not purged");
+}
+
+/// Waits until no node that is up shows the job `id`. One that did would take its purge for a copy's, and object.
+async fn await_hiding(client: &Client, id: &str) {
+    for _ in 0..600 {
+        let overview = client.control().overview().await.expect("control answers");
+        let mut is_shown = false;
+        for (_, node) in overview.nodes.iter().filter(|it| it.1.is_up()) {
+            let name = [node.profile.name.parse().expect("control has checked it")];
+            is_shown |= !client.census_of(&name, Some(id)).await.is_empty();
+        }
+        if !is_shown {
+            return;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    panic!("a node still shows {id}");
 }
 
 async fn apply(client: &Client, command: Command) {

@@ -83,15 +83,6 @@ fn deaths_in_turn_lose_no_diff_that_was_saved_before_or_between_them() {
         (first.iter()).all(|it| matches!(probe.condition(it), Some(Condition::Down { .. })))
     });
     succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
-    // A holder that has not seen the job hidden can take its purge for a copy's, and have it hidden again.
-    let id = group.field("group").split_once('@').unwrap().0;
-    for node in &holders {
-        eventually(&format!("{node} hides the group"), || {
-            let (node, id) = (node.parse().unwrap(), id.parse().unwrap());
-            let status = probe.within(5, probe.0.group_status(&node, id));
-            matches!(status, Some(Err(regraft_node::Error::Hidden)))
-        });
-    }
     cluster.purge(group.field("job"));
     eventually("the copies are deleted", || {
         holders.iter().all(|node| !group.folder(node).exists())
