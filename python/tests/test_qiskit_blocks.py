@@ -6,6 +6,7 @@ from math import pi
 from typing import Any
 
 import pytest
+import qiskit
 from devices import assert_runs_alike, both, device, gates_of, reloaded
 from qiskit import QuantumCircuit
 from qiskit.circuit import Instruction, Parameter
@@ -194,7 +195,9 @@ def test_the_plugin_rounds_no_sum_of_angles_away(
     with pytest.warns(RuntimeWarning, match="rounds its angles"):
         results = [ours.run(circuit), theirs.run(circuit)]
     errors = [abs((Operator.from_circuit(it) - Operator(circuit)).data).max() for it in results]
-    assert errors[0] < 1e-9 < errors[1]
+    assert errors[0] < 1e-9
+    # That release's own stage keeps the larger rest.
+    assert (errors[1] < 1e-9) == (qiskit.__version__.startswith("2.3.") and rest > 1e-4)
 
 
 def test_the_plugin_rounds_no_angle_away_and_says_what_that_costs(
