@@ -22,7 +22,8 @@ THREADS = {
     "replica": "Replicas: checking and storing diffs",
     "steward": "Stewards: extraction and tiles",
     "regraft": "Owners: reading, checking and writing",
-    "tokio-rt-worker": "Calls, TLS, control and libraries",
+    "roles": "Owners, and the calls of stewards and workers",
+    "node": "Calls, TLS, control and libraries",
 }
 BUSY = "user", "nice", "system", "irq", "softirq"
 LEAST_SEARCH_MS = 100

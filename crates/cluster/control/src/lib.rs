@@ -59,7 +59,7 @@ pub use placement::Placer;
 pub use planner::{
     Heartbeat, Planner, Progress, wanted_voters, wanted_voters_avoiding, zone_with_most_voters,
 };
-pub use progress::{Hindrances, Holdup, Stall};
+pub use progress::{Hindrances, Holdup, Load, Stall};
 pub use state::State;
 pub use tables::Settings;
 pub use views::{Brief, JobNews, JobSummary, Seated, Seating};

@@ -23,6 +23,15 @@ pub struct Hindrances {
     pub unreached: BTreeSet<String>,
 }
 
+/// What a node says of its cores in each heartbeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// How many its owners use, or 0 before its first orders.
+    pub cores: u32,
+    /// For how long its work waits for one.
+    pub lag_ms: u64,
+}
+
 /// Why a running circuit does not go on. The leader knows of no node that could do better.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each has its message")]

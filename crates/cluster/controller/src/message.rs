@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use regraft_consensus::{Follower, Peer, Stamp};
 use regraft_control::{
     Assignment, Brief, CircuitId, Command, Fate, Fence, Health, Heartbeat, Hindrances, Job, JobKey,
-    JobNews, JobSummary, NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal, Seating,
-    Version,
+    JobNews, JobSummary, Load, NewGroup, Node, NodeId, Opening, Outcome, Postings, Refusal,
+    Seating, Version,
 };
 use regraft_store::{GroupId, Wire};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ pub struct Activity {
     pub threads: Vec<(JobKey, u32)>,
     /// What it has tried in vain.
     pub hindrances: Hindrances,
+    /// How its cores keep up.
+    pub load: Load,
 }
 
 /// A heartbeat, which asks for orders.

@@ -71,7 +71,10 @@ impl Term {
 
     pub fn note_activity(&self, node: NodeId, mut activity: Activity) {
         let (hindrances, now_ms) = (std::mem::take(&mut activity.hindrances), self.now_ms());
-        (self.planner.lock().progress).hear(node, hindrances, now_ms);
+        let mut planner = self.planner.lock();
+        planner.progress.hear(node, hindrances, now_ms);
+        planner.progress.hear_load(node, activity.load);
+        drop(planner);
         self.activity
             .lock()
             .insert(node, (Instant::now() + self.pace().doubt_after(), activity));

@@ -16,6 +16,7 @@
 pub mod collections;
 pub mod cpu;
 pub mod fs;
+pub mod lag;
 pub mod memory;
 pub mod net;
 pub mod random;

@@ -82,14 +82,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     unmap_when_freed();
     let cluster = Cluster::load(&args.cluster)?;
     let cores = std::thread::available_parallelism()?.get();
-    // Two at least, so that decoding one large message does not keep pings from being answered.
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(cores.clamp(2, 4))
-        .enable_all()
-        .build()?;
-    let outcome = runtime.block_on(serve(&args, &cluster, cores));
-    // Extractors may still be waiting on its timers. The end of the process stops them.
-    std::mem::forget(runtime);
+    // Two threads at least, so that decoding one large message does not keep pings from being answered.
+    let start = |name| {
+        tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cores.clamp(2, 4))
+            .thread_name(name)
+            .enable_all()
+            .build()
+    };
+    // Owners, stewards and workers have tasks for each circuit, and some compute. Raft, heartbeats and
+    // connections must not wait behind those.
+    let (runtime, roles) = (start("node")?, start("roles")?);
+    let outcome = runtime.block_on(serve(&args, &cluster, cores, roles.handle()));
+    // Extractors may still be waiting on their timers. The end of the process stops them.
+    std::mem::forget((runtime, roles));
     outcome
 }
 
@@ -102,7 +108,12 @@ fn follow_spare_memory(host: &Host) {
     });
 }
 
-async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<ExitCode> {
+async fn serve(
+    args: &Args,
+    cluster: &Cluster,
+    cores: usize,
+    roles: &tokio::runtime::Handle,
+) -> anyhow::Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let member = args.member(cluster)?;
     let listed = member.threads.unwrap_or(cores) * usize::from(member.search);
@@ -125,13 +136,16 @@ async fn serve(args: &Args, cluster: &Cluster, cores: usize) -> anyhow::Result<E
     if let Some(address) = probes {
         host.serve_probes(address)?;
     }
-    let serving = regraft_service::serve(&host, threads)?;
+    let serving = {
+        let _within = roles.enter();
+        regraft_service::serve(&host, threads)?
+    };
     note(format_args!(
         "node {} is running with {threads} search threads",
         args.name
     ));
 
-    tokio::spawn(idle::give_back_memory(serving.clone()));
+    tokio::spawn(idle::give_back_memory(serving.clone(), roles.clone()));
 
     // A storing node flushes nothing on the way out: whatever it has acknowledged is on disk already.
     let terminated = async {

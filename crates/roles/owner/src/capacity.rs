@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use regraft_runtime::lag::Lag;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 
 use crate::blocking::work_on;
@@ -20,25 +21,61 @@ const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
 /// Is held until a page has been taken.
 pub(crate) type PageRoom = OwnedSemaphorePermit;
 
-/// See the module.
+/// A way to what is shared. Those that are [closing](Capacity::begin_closing) get the cores first.
 pub struct Capacity {
-    cores: Semaphore,
-    questions: Semaphore,
+    cores: Arc<Semaphore>,
+    /// Is held while waiting for a core, unless the circuit is closing. So those that are pass all others but one.
+    line: Arc<Mutex<()>>,
+    is_closing: watch::Sender<bool>,
+    lag: Lag,
+    questions: Arc<Semaphore>,
     pages: Arc<Semaphore>,
-    pub(crate) uploads: Semaphore,
-    circuits: AtomicUsize,
+    pub(crate) uploads: Arc<Semaphore>,
+    circuits: Arc<AtomicUsize>,
 }
 
 impl Capacity {
     /// For so many `cores`, with so many `pages` on their way to followers. Decoded, one takes several MiB.
     pub fn new(cores: usize, pages: usize) -> Arc<Self> {
+        Self::of_node(cores, pages, Lag::default())
+    }
+
+    /// The same on a node, whose `lag` counts the waits for those cores.
+    pub(crate) fn of_node(cores: usize, pages: usize, lag: Lag) -> Arc<Self> {
         Arc::new(Self {
-            cores: Semaphore::new(cores),
-            questions: Semaphore::new(QUESTIONS),
+            cores: Arc::new(Semaphore::new(cores)),
+            line: Arc::default(),
+            is_closing: watch::Sender::new(false),
+            lag,
+            questions: Arc::new(Semaphore::new(QUESTIONS)),
             pages: Arc::new(Semaphore::new(pages)),
-            uploads: Semaphore::new(UPLOADS),
-            circuits: AtomicUsize::new(0),
+            uploads: Arc::new(Semaphore::new(UPLOADS)),
+            circuits: Arc::default(),
         })
+    }
+
+    /// A way to the same for one circuit, which can begin closing by itself.
+    pub fn for_circuit(&self) -> Arc<Self> {
+        Arc::new(Self {
+            cores: self.cores.clone(),
+            line: self.line.clone(),
+            is_closing: watch::Sender::new(false),
+            lag: self.lag.clone(),
+            questions: self.questions.clone(),
+            pages: self.pages.clone(),
+            uploads: self.uploads.clone(),
+            circuits: self.circuits.clone(),
+        })
+    }
+
+    /// Gives this circuit's work the cores before that of circuits which are still searched, even work that waits already.
+    pub fn begin_closing(&self) {
+        self.is_closing.send_replace(true);
+    }
+
+    /// For how long the node's work waits for a core.
+    pub fn lag(&self) -> Duration {
+        self.lag.get()
     }
 
     /// Says how many circuits have yet to finish.
@@ -85,6 +122,12 @@ impl Capacity {
 
     /// Waits for a turn at checking or writing. More threads than cores would only take memory.
     pub async fn core(&self) -> SemaphorePermit<'_> {
+        let (_wait, mut is_closing) = (self.lag.wait(), self.is_closing.subscribe());
+        let _first_in_line = tokio::select! {
+            biased;
+            _ = is_closing.wait_for(|it| *it) => None,
+            first = self.line.lock() => Some(first),
+        };
         self.cores.acquire().await.expect("it is never closed")
     }
 
@@ -92,5 +135,33 @@ impl Capacity {
     pub(crate) async fn compute<T>(&self, gates: usize, work: impl FnOnce() -> T) -> T {
         let _core = self.core().await;
         work_on(gates, work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_circuit_that_begins_closing_passes_those_that_wait_for_a_core() {
+        let node = Capacity::new(1, 1);
+        let closing = node.for_circuit();
+        let held = node.core().await;
+        let (mut first, mut second) = (pin!(node.core()), pin!(node.core()));
+        let mut last = pin!(closing.core());
+        for turn in [&mut first, &mut second, &mut last] {
+            assert!(turn.now_or_never().is_none());
+        }
+        closing.begin_closing();
+        assert!((&mut last).now_or_never().is_none());
+        drop(held);
+        drop(first.now_or_never().unwrap());
+        assert!((&mut second).now_or_never().is_none());
+        drop(last.now_or_never().unwrap());
+        assert!(second.now_or_never().is_some());
     }
 }

@@ -19,12 +19,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use regraft_check::Spill;
-use regraft_control::{CircuitId, Hindrances, JobKey, Profile};
+use regraft_control::{CircuitId, Hindrances, JobKey, Load, Profile};
 use regraft_controller::Orders;
 use regraft_job::stored::{AcceptedRequest, ReportRequest, ResultRequest};
 use regraft_node::{Bytes, Client, Host};
+use regraft_runtime::cpu;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{AbortHandle, Handle};
+use regraft_runtime::time::Instant;
 use regraft_store::Libraries;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -44,8 +46,20 @@ const MOST_LEDGER_BYTES: u64 = 256 << 20;
 /// How much of one circuit's rewrites may wait to be written. They are packed after the cutoff.
 const WAITING_BYTES: usize = 2 << 20;
 const PAGES_PER_CORE: usize = 6;
+/// The owners of a node that does not search use no more cores than it has this much memory for.
+const BYTES_PER_CORE: u64 = 256 << 20;
 /// How often the owners' moments are worked out anew.
 const RESCHEDULING: Duration = Duration::from_millis(250);
+
+/// How many cores the owners of a node use. A limit on its search threads holds for them too.
+fn cores_of(profile: &Profile) -> usize {
+    match profile.threads {
+        0 => (cpu::cores() as u64)
+            .min(profile.memory_bytes / BYTES_PER_CORE)
+            .max(1) as usize,
+        threads => threads as usize,
+    }
+}
 
 /// What the owners of one node share.
 struct Node {
@@ -148,7 +162,11 @@ impl Owners {
                     let is_idle = roll.lock().owners.is_empty();
                     match is_idle {
                         true => news.notified().await,
-                        false => drop(timeout(RESCHEDULING, news.notified()).await),
+                        false => {
+                            // Work on small circuits waits in the same queue as this task.
+                            let _wait = host.lag().wait_from(Instant::now() + RESCHEDULING);
+                            let _or_none = timeout(RESCHEDULING, news.notified()).await;
+                        }
                     }
                     roll.lock().reschedule();
                 }
@@ -179,6 +197,14 @@ impl Owners {
         self.roll.lock().hindrances.clone()
     }
 
+    /// How much room the node has for more of them.
+    pub fn load(&self) -> Load {
+        Load {
+            cores: (self.roll.lock().node.as_ref()).map_or(0, |it| it.cores as u32),
+            lag_ms: self.client.lag().get().as_millis() as u64,
+        }
+    }
+
     /// Starts and stops owners, and tells them their deadlines.
     pub fn follow_orders(&self, orders: &Orders) {
         let (assignment, roll) = (&orders.assignment, &mut *self.roll.lock());
@@ -186,7 +212,7 @@ impl Owners {
             // No sooner, since a data folder that control refuses must stay as it is.
             let _seldom_there = std::fs::remove_dir_all(&self.folder);
             let profile = assignment.node.profile.clone();
-            let cores = profile.threads.max(1) as usize;
+            let cores = cores_of(&profile);
             Arc::new(Node {
                 cores,
                 client: self.client.clone(),
@@ -194,7 +220,7 @@ impl Owners {
                 ceiling_bytes: self.ceiling_bytes,
                 profile,
                 folder: self.folder.clone(),
-                capacity: Capacity::new(cores, PAGES_PER_CORE * cores),
+                capacity: Capacity::of_node(cores, PAGES_PER_CORE * cores, self.client.lag()),
                 spill: Mutex::default(),
                 appraiser: Default::default(),
             })

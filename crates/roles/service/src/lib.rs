@@ -77,6 +77,7 @@ impl Service for JobService {
     fn activity(&self) -> Activity {
         Activity {
             hindrances: (self.owners.as_ref().map(Owners::hindrances)).unwrap_or_default(),
+            load: (self.owners.as_ref().map(Owners::load)).unwrap_or_default(),
             ..self.workers.activity()
         }
     }

@@ -40,13 +40,14 @@ impl Candidate {
     }
 }
 
-fn candidates(state: &State) -> Vec<Candidate> {
+fn candidates(state: &State, planner: &Planner) -> Vec<Candidate> {
     let able = state.nodes().iter().filter(|(_, it)| it.takes_circuits());
     let split_bytes = |&id: &CircuitId| {
         let circuit = state.circuit(id).ok().filter(|it| it.split.is_some())?;
         Some(circuit.input?.owner_bytes)
     };
     Vec::from_iter(able.map(|(&id, node)| {
+        let cores = planner.progress.load(id).cores.max(node.profile.threads);
         Candidate {
             id,
             memory_bytes: node.profile.memory_bytes,
@@ -59,7 +60,7 @@ fn candidates(state: &State) -> Vec<Candidate> {
                 .iter()
                 .filter_map(split_bytes)
                 .sum(),
-            steady_cores: u64::from(node.profile.stores) * u64::from(node.profile.threads.max(1)),
+            steady_cores: u64::from(node.profile.stores) * u64::from(cores.max(1)),
         }
     }))
 }
@@ -195,7 +196,7 @@ impl Decisions {
             let priority = Reverse(job.submission.priority);
             (priority, job.deadline_ms(), Reverse(it.bytes))
         });
-        let mut nodes = candidates(state);
+        let mut nodes = candidates(state, planner);
         nodes.retain(|it| !planner.spared.contains(&it.id) && !planner.has_ended(it.id, now_ms));
         let (steady, has_nodes) = (SteadyRoom::of(state, &nodes), !nodes.is_empty());
         for vacancy in vacancies {

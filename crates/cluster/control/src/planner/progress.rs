@@ -7,7 +7,7 @@ use regraft_store::quorum;
 use crate::group::{Holder, Kind};
 use crate::ids::{CircuitId, JobKey, NodeId};
 use crate::job::{Circuit, Job};
-use crate::progress::{Hindrances, Holdup};
+use crate::progress::{Hindrances, Holdup, Load};
 use crate::state::State;
 use crate::views::JobSummary;
 
@@ -28,6 +28,7 @@ const CALM_MS: u64 = 60_000;
 pub struct Progress {
     /// Each node's latest word, and when that came.
     reports: BTreeMap<NodeId, (u64, Hindrances)>,
+    loads: BTreeMap<NodeId, Load>,
     /// As of the last plan, each with the time since which its circuit has had one.
     holdups: BTreeMap<CircuitId, (u64, Holdup)>,
     /// How often in a row each circuit has been taken from a hindered owner, and when last.
@@ -76,6 +77,16 @@ impl Progress {
     /// Takes what a heartbeat of `node` says.
     pub fn hear(&mut self, node: NodeId, hindrances: Hindrances, now_ms: u64) {
         self.reports.insert(node, (now_ms, hindrances));
+    }
+
+    /// Takes what it says of its cores.
+    pub fn hear_load(&mut self, node: NodeId, load: Load) {
+        self.loads.insert(node, load);
+    }
+
+    /// The latest of that.
+    pub fn load(&self, node: NodeId) -> Load {
+        self.loads.get(&node).copied().unwrap_or_default()
     }
 
     /// Whether the disk or the processor of `node` does next to no work.
@@ -128,6 +139,7 @@ impl Progress {
         now_ms: u64,
     ) {
         (self.reports).retain(|&node, _| state.node(node).is_ok_and(|it| it.is_up()));
+        (self.loads).retain(|node, _| self.reports.contains_key(node));
         (self.moves).retain(|_, &mut (count, at_ms)| now_ms < at_ms + CALM_MS + 2 * wait_ms(count));
         for id in moved {
             let count = self.moves.get(&id).map_or(0, |it| it.0);

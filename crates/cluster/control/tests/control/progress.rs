@@ -157,14 +157,19 @@ fn a_circuit_that_fits_no_node_that_is_left_is_postponed_at_its_deadline_and_goe
 
 #[test]
 fn storing_nodes_own_as_much_as_their_memory_and_their_cores_allow() {
-    // The threads of nine storing nodes, the gates of 90 circuits, and how many of those they then own.
-    for (threads, gates, expected) in [
-        (8, 9_000_000, 90..=90),
-        (0, 9_000_000, 17..=27),
-        (8, 16_000_000, 40..=60),
-        (8, 30_000_000, 0..=0),
+    // The threads and cores of nine storing nodes, the gates of 90 circuits, and how many of those they then own.
+    for (threads, cores, gates, expected) in [
+        (8, 8, 9_000_000, 90..=90),
+        (0, 8, 9_000_000, 90..=90),
+        (0, 1, 9_000_000, 17..=27),
+        (8, 8, 16_000_000, 40..=60),
+        (8, 8, 30_000_000, 0..=0),
     ] {
         let mut fleet = spot_fleet(9, threads, 400);
+        for node in fleet.live() {
+            let load = Load { cores, lag_ms: 0 };
+            fleet.planner.progress.hear_load(node, load);
+        }
         let terms = Submission {
             gates,
             ..submission("night")

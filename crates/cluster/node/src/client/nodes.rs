@@ -37,6 +37,11 @@ impl Client {
         self.shared.network.as_ref().map_or(1, |it| it.size())
     }
 
+    /// That of the node which it belongs to. Without one, it is a gauge that nobody else reads.
+    pub fn lag(&self) -> regraft_runtime::lag::Lag {
+        (self.host.as_ref()).map_or_else(Default::default, |it| it.lag().clone())
+    }
+
     /// Takes control's word that the node `name` is at `address`.
     pub fn learn_address(&self, name: &str, address: &str) {
         if let Some(network) = &self.shared.network {

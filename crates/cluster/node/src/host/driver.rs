@@ -254,6 +254,7 @@ impl Driver {
 
     fn round(&mut self, inputs: Vec<Input>) -> Result<(), Stop> {
         let shared = self.group.0.clone();
+        let turn = shared.host.pool().turn();
         let mut guard = shared.replica.lock();
         if let Some(stop) = shared.failure.get() {
             return Err(stop.clone());
@@ -265,6 +266,7 @@ impl Driver {
             self.feed(replica, input);
         }
         self.send_outputs(replica);
+        drop(turn);
         replica.sync()?;
         if let Some(data) = &shared.host.0.data
             && replica.stats().disk_bytes != self.status.borrow().stats.disk_bytes

@@ -40,11 +40,13 @@ mod stall;
 mod tenure;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use regraft_runtime::collections::HashMap;
+use regraft_runtime::lag::Lag;
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::Handle;
@@ -178,6 +180,11 @@ impl Host {
     /// The rule libraries that this node's replicas share.
     pub fn libraries(&self) -> &Arc<Libraries> {
         &self.0.libraries
+    }
+
+    /// For how long its work waits for a core.
+    pub fn lag(&self) -> &Lag {
+        self.pool().lag()
     }
 
     /// A client that reaches this node's replicas directly and shares its connections.

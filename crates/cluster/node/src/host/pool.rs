@@ -8,9 +8,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use regraft_runtime::lag::Lag;
 use regraft_runtime::sync::{Condvar, Mutex, MutexGuard};
 use regraft_runtime::time::Instant;
 use regraft_runtime::{cpu, thread};
+
+use super::turns::{Turn, Turns};
 
 /// A pool may have so many threads, or one for each core. Most of a replica's time goes in waiting for syncs.
 const SURE_THREADS: usize = 32;
@@ -25,6 +28,8 @@ type Work = Box<dyn FnOnce() + Send>;
 pub(super) struct Pool {
     shared: Arc<Shared>,
     max_threads: usize,
+    turns: Turns,
+    lag: Lag,
 }
 
 #[derive(Default)]
@@ -61,10 +66,24 @@ pub(super) struct Alarm(Instant, u64);
 
 impl Pool {
     pub fn new() -> Self {
+        let (cores, lag) = (cpu::cores(), Lag::default());
         Self {
             shared: Arc::default(),
-            max_threads: SURE_THREADS.max(cpu::cores()),
+            max_threads: SURE_THREADS.max(cores),
+            // Two, so that one core has work while a replica waits for a lock.
+            turns: Turns::new(cores.max(2), lag.clone()),
+            lag,
         }
+    }
+
+    /// That of the whole node.
+    pub fn lag(&self) -> &Lag {
+        &self.lag
+    }
+
+    /// Blocks until the calling thread may compute. It must hold no lock meanwhile.
+    pub fn turn(&self) -> Turn<'_> {
+        self.turns.take()
     }
 
     /// Starts the two threads without which nothing would run.
@@ -76,8 +95,11 @@ impl Pool {
 
     /// Runs `work` soon.
     pub fn run(&self, work: impl FnOnce() + Send + 'static) {
-        let mut queue = self.shared.queue.lock();
-        queue.urgent.push_back(Box::new(work));
+        let (wait, mut queue) = (self.lag.wait(), self.shared.queue.lock());
+        queue.urgent.push_back(Box::new(|| {
+            drop(wait);
+            work();
+        }));
         self.find_a_thread(&mut queue);
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use regraft_runtime::cpu::process_seconds;
 use regraft_service::Serving;
+use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 use crate::allocator::{NoHugePages, collect, give_back};
@@ -15,7 +16,7 @@ const IDLE_CORES: f64 = 0.1;
 const LOOKS: u32 = 100;
 
 /// Runs until the node stops.
-pub async fn give_back_memory(serving: Serving) {
+pub async fn give_back_memory(serving: Serving, roles: Handle) {
     let (mut is_idle, mut no_huge_pages) = (false, None);
     let mut note = |is_idle: bool| {
         no_huge_pages = (no_huge_pages.take().filter(|_| is_idle))
@@ -31,7 +32,7 @@ pub async fn give_back_memory(serving: Serving) {
         is_idle = has_idled(before, GAP);
         note(is_idle);
         if is_idle {
-            collect_on_all_threads(&serving).await;
+            collect_on_all_threads(&serving, &roles).await;
             give_back();
         }
     }
@@ -43,17 +44,19 @@ fn has_idled(before: f64, time: Duration) -> bool {
 }
 
 /// A thread's freed blocks keep their pages until that very thread looks.
-async fn collect_on_all_threads(serving: &Serving) {
+async fn collect_on_all_threads(serving: &Serving, roles: &Handle) {
     const HOLD: Duration = Duration::from_millis(3);
 
     serving.on_each_thread(collect);
     rayon::spawn_broadcast(|_| collect());
-    for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
-        // Each holds its thread for a moment, so that the next must take another.
-        tokio::spawn(async {
-            collect();
-            std::thread::sleep(HOLD);
-        });
+    for runtime in [&Handle::current(), roles] {
+        for _ in 0..runtime.metrics().num_workers() {
+            // Each holds its thread for a moment, so that the next must take another.
+            runtime.spawn(async {
+                collect();
+                std::thread::sleep(HOLD);
+            });
+        }
     }
     sleep(4 * HOLD).await;
 }
