@@ -149,6 +149,9 @@ impl State {
             Command::Delete(job) => self.delete(job),
             Command::Assign(fence, node) => self.assign(fence, node),
             Command::CommitRound(fence, round) => self.commit_round(fence, round),
+            Command::Reinstate(fence, number, round, groups) => {
+                self.reinstate(fence, (number, round), groups)
+            }
             Command::Retime(fence, timing) => self.retime(fence, timing),
             Command::Abandon(fence, group) => self.abandon(fence, group),
             Command::Split(fence, cost, count) => self.split(fence, cost, count),

@@ -228,6 +228,9 @@ pub enum Command {
     Decline(Fence, String),
     /// Says that the search of a circuit's last round is over before its time, so that no successor waits for it.
     EndSearch(Fence, crate::EarlyEnd),
+    /// Commits again the round with this number, which a recovery may have lost. Its groups are on their nodes
+    /// already, and are as given here unless control knows them.
+    Reinstate(Fence, u32, Round, Vec<crate::FoundGroup>),
 }
 
 /// What a command that is accepted returns.

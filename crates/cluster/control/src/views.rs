@@ -66,6 +66,8 @@ pub struct Brief {
     pub absences: BTreeMap<GroupId, Absence>,
     /// Why its search is over, if an owner has ended that before its time.
     pub early_end: Option<crate::EarlyEnd>,
+    /// How often control had been recovered when that last happened while the circuit ran, or zero.
+    pub recoveries: u32,
     /// How many nodes are up.
     pub nodes: u32,
     /// Their search threads.
@@ -183,6 +185,7 @@ impl State {
             circuit,
             absences: self.absences(id),
             early_end: self.early_end(id),
+            recoveries: self.recoveries_of(id),
             nodes: self.nodes().values().filter(|it| it.is_up()).count() as u32,
             threads: self.threads(),
         })

@@ -25,7 +25,9 @@ mod writer;
 
 pub use format::{Attachment, Attachments, File, InputManifest, ResultManifest, attachment};
 pub use group::FileGroup;
-pub use notes::{CircuitNotes, Note, Notes, OwnerAddress, SavedResult, Serves};
+pub use notes::{
+    CircuitNotes, Draft, DraftedGroup, Note, Notes, OwnerAddress, SavedResult, Serves,
+};
 pub use requests::{AcceptedRequest, ReportRequest, ResultRequest};
 pub use segments::Segments;
 pub use writer::Writer;

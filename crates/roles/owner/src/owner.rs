@@ -11,6 +11,7 @@
 //! local run.
 
 mod absences;
+pub(crate) mod drafts;
 mod founding;
 mod late;
 mod returns;
@@ -235,6 +236,7 @@ pub struct Owner {
     /// How many rounds control has.
     rounds: AtomicU32,
     unsettled: Unsettled,
+    drafts: Option<drafts::Drafts>,
 }
 
 impl Owner {
@@ -248,6 +250,7 @@ impl Owner {
             committed: Mutex::default(),
             rounds: AtomicU32::new(0),
             unsettled: Unsettled::default(),
+            drafts: None,
         }
     }
 

@@ -16,7 +16,7 @@ use crate::state::State;
 use crate::tables::MAX_BYTES;
 use crate::views::Seated;
 
-fn check_group(group: &FoundGroup) -> Checked {
+pub(super) fn check_group(group: &FoundGroup) -> Checked {
     let nodes = BTreeSet::from_iter(group.seats.iter().map(|it| &it.name)).len();
     let is_valid = nodes == group.seats.len() && (1..=MAX_REPLICAS).contains(&nodes);
     require_valid(is_valid, "a group has one to five nodes, each once")?;
@@ -144,7 +144,7 @@ impl State {
         }
     }
 
-    fn add_found_group(&mut self, job: JobKey, found: FoundGroup) {
+    pub(super) fn add_found_group(&mut self, job: JobKey, found: FoundGroup) {
         let mut holder = |seat: &Seated| Holder {
             node: self.member_for(seat),
             generation: seat.generation,

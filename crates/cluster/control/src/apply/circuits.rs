@@ -168,20 +168,26 @@ impl State {
         Ok(())
     }
 
+    /// The current regions that `round` would end, if it fits the circuit `id`.
+    pub(super) fn check_round(&self, id: CircuitId, round: &Round) -> Checked<Range<usize>> {
+        let span = span(round, self.circuit(id)?).ok_or(Refusal::Superseded)?;
+        let note_bytes = round.note.len() + round.terms.experience.len();
+        require_at_most(note_bytes, MAX_NOTE_BYTES, "bytes of notes")?;
+        let distinct = BTreeSet::from_iter(round.new.iter().map(|it| it.group));
+        let is_valid = !distinct.is_empty() && distinct.len() == round.new.len();
+        require_valid(is_valid, "a round has one or more regions, each once")?;
+        Ok(span)
+    }
+
     pub(super) fn commit_round(&mut self, fence: Fence, round: Round) -> Checked {
         let (circuit, CircuitId { job, place }) = (self.fenced(fence)?, fence.circuit);
         if circuit.rounds.contains(&round) {
             return Ok(());
         }
-        let span = span(&round, circuit).ok_or(Refusal::Superseded)?;
+        let span = self.check_round(fence.circuit, &round)?;
         let ended = circuit.regions[span.clone()].to_vec();
-        let note_bytes = round.note.len() + round.terms.experience.len();
-        require_at_most(note_bytes, MAX_NOTE_BYTES, "bytes of notes")?;
         let new = Vec::from_iter(round.new.iter().map(|it| it.group));
-        let distinct = BTreeSet::from_iter(new.iter().copied());
-        let is_valid = !distinct.is_empty() && distinct.len() == round.new.len();
-        require_valid(is_valid, "a round has one or more regions, each once")?;
-        for group in distinct {
+        for &group in BTreeSet::from_iter(&new) {
             let group = self.group(group)?;
             require(
                 (group.job, group.kind) == (job, Kind::Region(place)),

@@ -1,7 +1,12 @@
 //! Going on after decisions were lost.
 
-use super::{Checked, require_at_most};
-use crate::group::Stage;
+use super::adoptions::check_group;
+use super::{Checked, require, require_at_most, require_valid};
+use crate::adoption::FoundGroup;
+use crate::command::{Fence, Refusal};
+use crate::group::{Kind, Stage};
+use crate::ids::CircuitId;
+use crate::job::Round;
 use crate::state::State;
 
 /// Between two recoveries, no seat's generation and no circuit's epoch rises by so much.
@@ -34,5 +39,49 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// See [`Brief::recoveries`](crate::Brief::recoveries). A piece may have been added again since.
+    pub(crate) fn recoveries_of(&self, id: CircuitId) -> u32 {
+        let circuits = &self.jobs()[&id.job].circuits;
+        let own = &circuits[id.place as usize];
+        let parent = own.parent.map_or(own, |it| &circuits[it as usize]);
+        own.epoch.max(parent.epoch) / STRIDE
+    }
+
+    pub(super) fn reinstate(
+        &mut self,
+        fence: Fence,
+        (number, round): (u32, Round),
+        groups: Vec<FoundGroup>,
+    ) -> Checked {
+        let (circuit, CircuitId { job, place }) = (self.fenced(fence)?, fence.circuit);
+        if circuit.rounds.contains(&round) {
+            return Ok(());
+        }
+        let is_next = number as usize == circuit.rounds.len() + 1 && circuit.split.is_none();
+        require(is_next, Refusal::Superseded)?;
+        self.check_round(fence.circuit, &round)?;
+        let are_its = (groups.iter().map(|it| it.id)).eq(round.new.iter().map(|it| it.group));
+        require_valid(are_its, "each region of a round has its group")?;
+        let kind = Kind::Region(place);
+        for found in &groups {
+            check_group(found)?;
+            let is_taken = (self.group(found.id))
+                .is_ok_and(|it| (it.job, it.kind, it.stage) != (job, kind, Stage::Unlisted));
+            require(!is_taken, Refusal::Superseded)?;
+        }
+
+        let generation = self.version().recoveries * STRIDE;
+        for mut found in groups {
+            let id = found.id;
+            if self.group(id).is_err() {
+                found.kind = kind;
+                (found.seats.iter_mut()).for_each(|it| it.generation = generation);
+                self.add_found_group(job, found);
+            }
+            self.set_stage(id, Stage::Placed);
+        }
+        self.commit_round(fence, round)
     }
 }

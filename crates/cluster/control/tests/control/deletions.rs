@@ -242,17 +242,40 @@ fn a_recovery_keeps_the_groups_whose_round_it_may_have_lost() {
 }
 
 #[test]
-#[should_panic(expected = "its diffs count in no result")]
-fn known_issue_a_round_that_a_recovery_has_lost_is_left_out_of_the_result() {
+fn a_round_that_a_recovery_has_lost_is_reinstated_with_the_groups_that_it_has_lost_too() {
     let mut fleet = Fleet::new(5, 0);
     let job = fleet.submit(1);
     let circuit = fleet.upload(job, 0, MIB);
     fleet.step();
-    let region = fleet.place(job, Some(0), MIB).unwrap();
+    let known = fleet.place(job, Some(0), MIB).unwrap();
+    let groups = [known, regraft_store::GroupId([0xee; 16])];
+    let found = groups.map(|id| FoundGroup {
+        id,
+        name: "a".into(),
+        kind: Kind::Region(0),
+        stage: Stage::Placed,
+        bytes: MIB,
+        seats: fleet.state.seating(known).unwrap().seats,
+        is_partial: false,
+        attested: None,
+    });
+    let reinstate = |fleet: &mut Fleet, number| {
+        let (fence, round) = (fleet.fence(circuit), round(&[], &groups));
+        fleet.run(Command::Reinstate(fence, number, round, found.to_vec()))
+    };
+    assert_eq!(reinstate(&mut fleet, 1), Err(Refusal::Superseded));
     fleet.run(Command::Recover(1)).unwrap();
     fleet.wait(10_000);
-    let taken_up = Command::CommitRound(fleet.fence(circuit), round(&[], &[region]));
-    assert!(fleet.run(taken_up).is_ok(), "its diffs count in no result");
+    assert_eq!(reinstate(&mut fleet, 2), Err(Refusal::Superseded));
+    assert!(fleet.state.seating(groups[1]).is_none());
+    reinstate(&mut fleet, 1).unwrap();
+    reinstate(&mut fleet, 1).unwrap();
+    let brief = fleet.state.brief(circuit).unwrap();
+    assert_eq!((brief.recoveries, brief.circuit.rounds.len()), (1, 1));
+    assert_eq!(brief.circuit.regions, groups);
+    let [first, second] = groups.map(|it| fleet.state.seating(it).unwrap());
+    assert_eq!((first.stage, second.stage), (Stage::InUse, Stage::InUse));
+    assert_eq!(first.seats, second.seats);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use regraft_circuit::Cost;
 use regraft_control::{Circuit, Ending, Input, JobKey, Round, Split, Stored};
 use regraft_node::NodeName;
-use regraft_store::Wire;
+use regraft_store::{BlobId, Wire};
 use serde::{Deserialize, Serialize};
 
 /// One note. All but the first are of the circuit at a place in the job's list. Notes are stored, so a
@@ -40,9 +40,37 @@ pub enum Note {
     Round(u32, u32, Round),
     /// It is searched in pieces, and control has these so far.
     Split(u32, Split),
+    /// An owner is about to commit a round.
+    Draft(u32, Box<Draft>),
 }
 
 impl Wire for Note {}
+
+/// All that it takes to [reinstate](regraft_control::Command::Reinstate) a round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draft {
+    /// The manifest of its circuit's input. A piece that is added again may get another place.
+    pub input: BlobId,
+    /// Its owner's [count of recoveries](regraft_control::Brief::recoveries), and epoch.
+    pub author: (u32, u32),
+    /// From 1.
+    pub number: u32,
+    /// Its terms have no experience.
+    pub round: Round,
+    /// One for each of its new regions.
+    pub groups: Vec<DraftedGroup>,
+}
+
+/// A region's group, as it was placed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DraftedGroup {
+    /// For people.
+    pub name: String,
+    /// What one replica takes.
+    pub bytes: u64,
+    /// The node in each seat.
+    pub replicas: Vec<NodeName>,
+}
 
 /// The job and the circuits of a group of files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,7 +173,7 @@ impl Notes {
                     keep_least(&mut self.at(place).name, name, String::clone);
                 }
             }
-            Note::Working { .. } | Note::Gains(..) => {}
+            Note::Working { .. } | Note::Gains(..) | Note::Draft(..) => {}
             // There are two of a number only if control has been restored.
             Note::Round(place, number, round) => {
                 let rounds = &mut self.at(place).rounds;

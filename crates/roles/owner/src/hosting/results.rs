@@ -139,7 +139,11 @@ impl Work {
             moments: tenure.moments.subscribe(),
             local: None,
         };
-        let owner = Owner::new(following.clone(), mandate);
+        let owner = Owner::new(following.clone(), mandate).drafting_in(
+            dossier.files.clone(),
+            dossier.manifest_id,
+            brief.recoveries,
+        );
         Ok(Self {
             accepted: Mutex::new(brief.circuit.best.clone()),
             dossier,

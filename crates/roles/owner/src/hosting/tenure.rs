@@ -24,6 +24,7 @@ use super::splitting::Splitting;
 use super::trials::round_trip_to;
 pub(super) use super::troubles::NodeFault;
 use super::troubles::is_trouble;
+use crate::owner::drafts::reinstate_rounds;
 use crate::owner::{Moments, RETRY, commit};
 
 /// A circuit's epoch rises with its upload, and with its first owner.
@@ -287,13 +288,20 @@ impl Tenure {
 
     async fn see_through(self: Arc<Self>) -> anyhow::Result<Ending> {
         let (client, Fence { circuit, epoch }) = (&self.node.client, self.fence);
-        let (brief, seating) = self.brief().await?;
+        let (mut brief, seating) = self.brief().await?;
         self.load.lock().job_ms = brief.submission.time_ms;
         self.load.lock().job_end_ms = (brief.submitted_ms).saturating_add(brief.submission.time_ms);
         let stored = brief.circuit.input.context("it has no input")?.files;
         let files = FileGroup::new(client, client.learn(&seating.ok_or(Error::Deleted)?));
         self.files.get_or_init(|| files.clone());
         let _greeting = JoinSet::from_iter([self.clone().save_address(files.clone())]);
+        if brief.recoveries > 0 {
+            let notes = self.insist(|| files.saved_notes(client.patience()));
+            let notes = self.unless_postponed(stored.group, notes).await?;
+            if reinstate_rounds(client, self.fence, &brief, notes).await {
+                brief = self.brief().await?.0;
+            }
+        }
         let is_successor = epoch > FIRST_EPOCH;
         let mut inherited = None;
         if is_successor {

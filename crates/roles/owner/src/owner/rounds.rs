@@ -255,19 +255,27 @@ impl Owner {
         mut more: Vec<Batch>,
         waiting: Duration,
     ) -> impl Future<Output = Result<Founded, Error>> + use<> {
-        let name = &self.following.checked.name;
-        let all = Vec::from_iter(line.regions.iter().enumerate().map(|(place, region)| {
-            let name = match line.is_uncut() {
-                true => name.clone(),
-                false => format!("{name}/{}.{place}", line.rounds),
-            };
-            NewRegion {
-                name,
-                root: (region.root.circuit().clone(), region.depth.clone()),
-                more: std::mem::take(&mut more),
-            }
-        }));
+        let all =
+            Vec::from_iter(
+                line.regions
+                    .iter()
+                    .enumerate()
+                    .map(|(place, region)| NewRegion {
+                        name: self.region_name(line, place),
+                        root: (region.root.circuit().clone(), region.depth.clone()),
+                        more: std::mem::take(&mut more),
+                    }),
+            );
         self.founder().found_all(all, waiting)
+    }
+
+    /// What people call the region at this `place` of `line`.
+    pub(super) fn region_name(&self, line: &Line, place: usize) -> String {
+        let name = &self.following.checked.name;
+        match line.is_uncut() {
+            true => name.clone(),
+            false => format!("{name}/{}.{place}", line.rounds),
+        }
     }
 
     /// The terms of a round that opens now.
@@ -304,6 +312,7 @@ impl Owner {
         };
         round.new = line.regions.iter().zip(founded).map(list).collect();
         let terms = round.terms.clone();
+        self.save_draft(&line, &round).await;
         self.commit_round(round.clone()).await?;
         self.committed.lock().push(round);
         let (name, regions) = (&self.following.checked.name, line.regions.len());

@@ -13,6 +13,7 @@ mod owners;
 mod pairs;
 mod progress;
 mod reads;
+mod recoveries;
 mod saves;
 mod script;
 mod shown;
