@@ -106,13 +106,11 @@ impl State {
     }
 
     /// Whether `old` may alone have a saved record of `group`, since too few others have caught up since their start.
-    ///
-    /// A region whose holders have all restarted has had a blackout, and its circuit must end with no operator.
     pub(super) fn may_alone_have_saved(&self, group: &Group, old: &Holder) -> bool {
         let is_sure =
             |it: &&Holder| it.node != old.node && self.is_serving(it) && !it.has_restarted();
         let sure = group.seats.iter().filter(is_sure).count();
-        group.is_searched() && sure < group.peers_needed() && (sure > 0 || group.kind == Kind::Bare)
+        group.is_searched() && sure < group.peers_needed()
     }
 
     /// Forgets what no longer concerns any circuit.

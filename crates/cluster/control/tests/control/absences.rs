@@ -154,10 +154,9 @@ fn a_seat_that_moves_before_three_others_have_caught_up_again_leaves_its_holder_
     }
 }
 
-/// Two of the four disks may have gone back. To wait for the fifth would have every blackout need an operator.
+/// Two of the four disks may have gone back.
 #[test]
-#[should_panic(expected = "its reads are fresh")]
-fn known_issue_a_region_is_whole_again_after_a_blackout_that_one_holder_misses() {
+fn a_region_awaits_a_holder_that_has_missed_a_blackout() {
     let mut fleet = Fleet::new(15, 0);
     let (_, group) = searched(&mut fleet, None);
     let holders = fleet.nodes_of(group);
