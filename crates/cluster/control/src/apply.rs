@@ -129,6 +129,13 @@ impl State {
                 generation,
                 order,
             } => self.volunteer(group, (seat, generation), order),
+            Command::Wait {
+                group,
+                seat,
+                generation,
+                order,
+                is_stale,
+            } => self.wait(group, (seat, generation), order, is_stale),
             Command::Release(group, node, left) => self.release(group, node, left),
             Command::Succeed {
                 group,

@@ -231,6 +231,20 @@ pub enum Command {
     /// Commits again the round with this number, which a recovery may have lost. Its groups are on their nodes
     /// already, and are as given here unless control knows them.
     Reinstate(Fence, u32, Round, Vec<crate::FoundGroup>),
+    /// A replica has restarted, and has not caught up for want of peers. It counts as a [`Command::Volunteer`] if it
+    /// would wait for ever, and else changes nothing.
+    Wait {
+        /// Its group.
+        group: GroupId,
+        /// Its seat.
+        seat: Seat,
+        /// That of its seat.
+        generation: u32,
+        /// As in [`Command::Report`].
+        order: (u64, u64),
+        /// Whether it saves meanwhile, with stale reads.
+        is_stale: bool,
+    },
 }
 
 /// What a command that is accepted returns.

@@ -65,6 +65,18 @@ impl Reporter {
             order,
         }
     }
+
+    /// The same for one that has only restarted, and `is_stale` or else silent.
+    pub fn wait(&self, group: GroupId, (seat, generation): (Seat, u32), is_stale: bool) -> Command {
+        let order = (self.start, self.count.fetch_add(1, Relaxed));
+        Command::Wait {
+            group,
+            seat,
+            generation,
+            order,
+            is_stale,
+        }
+    }
 }
 
 /// See the module.

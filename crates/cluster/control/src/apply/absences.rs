@@ -70,14 +70,26 @@ impl State {
         groups.into_iter().try_for_each(|it| self.write_off(it))
     }
 
-    /// Has a group wait for no holder that is given up.
+    /// Whether a user has removed `node`, or has given it up.
+    pub(super) fn is_written_off(&self, node: NodeId) -> bool {
+        self.tables.additions.absences.given_up.contains(&node) || self.is_removed(node)
+    }
+
+    fn is_removed(&self, node: NodeId) -> bool {
+        self.nodes().get(&node).is_some_and(|it| it.is_removed) && !self.follows_first_rules()
+    }
+
+    /// Has a running job's group wait for no holder that is given up, and any group for none that is removed.
     pub(super) fn write_off(&mut self, id: GroupId) -> Checked {
-        let mut unheard = self.group(id)?.unheard.clone();
-        let is_removed = |it: &NodeId| {
-            self.nodes().get(it).is_some_and(|it| it.is_removed) && !self.follows_first_rules()
-        };
-        unheard.retain(|it| self.tables.additions.absences.given_up.contains(it) || is_removed(it));
-        unheard.into_iter().try_for_each(|it| self.forfeit(id, it))
+        for node in self.group(id)?.unheard.clone() {
+            if self.is_written_off(node) {
+                self.forfeit(id, node)?;
+            }
+            if self.is_removed(node) {
+                self.edit_group(id, |group| group.account_for(node));
+            }
+        }
+        Ok(())
     }
 
     /// Notes the regions that have no majority now that `node` is down.

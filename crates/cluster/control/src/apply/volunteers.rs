@@ -4,14 +4,36 @@
 //! lack. Control knows the former holders, but not what a replica's log holds. So a replica that has waited in vain
 //! says that it has a log, and control takes one such for the survivor of a successor. Every other holder, current
 //! or former, is then unheard until its log is merged.
+//!
+//! A replica that has only restarted counts as serving. It takes the same way if the peers that it lacks are down.
 
-use regraft_store::{GroupId, Seat};
+use regraft_store::{GroupId, SAVED_COPIES, Seat};
 
 use super::Checked;
 use crate::command::Refusal;
 use crate::state::State;
 
 impl State {
+    /// A stale replica waits for holders that may come back, since a successor would be stale too.
+    pub(super) fn wait(
+        &mut self,
+        id: GroupId,
+        post: (Seat, u32),
+        order: (u64, u64),
+        is_stale: bool,
+    ) -> Checked {
+        let group = self.group(id)?;
+        let down = Vec::from_iter(group.nodes().filter(|it| !self.nodes()[it].is_up()));
+        let is_in_vain = match is_stale {
+            true => !down.is_empty() && down.iter().all(|&it| self.is_written_off(it)),
+            false => down.len() > usize::from(group.seats.len() > SAVED_COPIES),
+        };
+        match is_in_vain {
+            true => self.volunteer(id, post, order),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn volunteer(
         &mut self,
         id: GroupId,

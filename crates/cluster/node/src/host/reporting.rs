@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use regraft_control::{Command, Seating};
 use regraft_runtime::time::Instant;
-use regraft_store::GroupId;
+use regraft_store::{GroupId, Standing};
 use tokio::time::{sleep, timeout};
 
 use super::plan::Post;
@@ -29,13 +29,18 @@ enum Word {
     Behind,
     /// It is behind for want of peers that have caught up, and [volunteers](Command::Volunteer) its log.
     Waiting,
+    /// It has only restarted, and [waits](Command::Wait) likewise.
+    Restarted {
+        is_stale: bool,
+    },
 }
 
 impl Slot {
     /// How the replica stands, if that is known.
     ///
     /// One that has only restarted is not called behind. After a blackout that would be all of them, and
-    /// control would have none left to give the dead holders' seats away by.
+    /// control would have none left to give the dead holders' seats away by. Only control knows whether
+    /// its peers are down.
     fn word(&self) -> Option<Word> {
         match &self.state {
             // Control takes it for word that a successor has all of this log, too.
@@ -48,6 +53,9 @@ impl Slot {
                     false => Word::Behind,
                 })
             }
+            State::Open(group) if group.may_volunteer() => Some(Word::Restarted {
+                is_stale: group.standing() == Standing::Stale,
+            }),
             State::Stopped(_) => Some(Word::Behind),
             State::Closed if self.rest.is_some() && self.bookmark.is_some() => Some(Word::Whole),
             _ => None,
@@ -68,7 +76,7 @@ impl Slot {
             Word::Whole => (self.tenure.is_behind || self.owes_word).then_some(word),
             Word::Behind => (!self.tenure.is_behind).then_some(word),
             // The orders do not show it, and the holders that serve may go at any time.
-            Word::Waiting => {
+            Word::Waiting | Word::Restarted { .. } => {
                 self.lacking_since = Some(Instant::now());
                 Some(word)
             }
@@ -106,6 +114,7 @@ impl Host {
                 let news = told.iter().filter(|it| earlier.binary_search(it).is_err());
                 commands.extend(news.map(|&(id, (seat, generation), word)| match word {
                     Word::Waiting => reporter.volunteer(id, seat, generation),
+                    Word::Restarted { is_stale } => reporter.wait(id, (seat, generation), is_stale),
                     _ => reporter.report(id, seat, generation, word == Word::Whole),
                 }));
                 let release = |(id, left)| Command::Release(id, reporter.node(), left);

@@ -486,10 +486,9 @@ fn a_group_that_goes_on_stale_does_not_keep_its_circuit_from_ending() {
     });
 }
 
-/// The third cannot catch up from two peers, and yet control awaits nobody.
+/// The third cannot catch up from two peers.
 #[test]
-#[should_panic(expected = "it has neither ended nor been postponed")]
-fn known_issue_a_restart_beside_two_dead_nodes_of_five_hangs_a_job() {
+fn a_restart_beside_two_dead_nodes_of_five_hangs_no_job() {
     run(1, 5, async |script| {
         let (script, groups) = begin(script, 1, 20.0).await?;
         cancel(&script, groups[0], &[0]).await?;

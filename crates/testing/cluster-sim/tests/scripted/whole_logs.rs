@@ -146,3 +146,33 @@ fn three_stale_holders_go_on_saving_after_a_recovery_and_stay_stale() {
         Ok(())
     });
 }
+
+/// Two or one of five machines die, and are removed.
+#[test]
+fn the_holders_that_are_left_catch_up_after_a_restart_without_those_that_were_removed() {
+    for left in [3, 4] {
+        run(1, 5, async move |script| {
+            let (id, client) = (create(&script, 0).await?, &script.client);
+            for node in left..5 {
+                script.kill(node);
+                sleep(seconds(15.0)).await;
+                let members = client.overview().await?.nodes;
+                let mut members = members.iter();
+                let (node, dead) =
+                    (members.find(|it| it.1.profile.name == format!("n{node}"))).unwrap();
+                let removal = vec![Command::Drain(*node, dead.starts), Command::Remove(*node)];
+                let outcomes = client.control().propose(removal).await?;
+                ensure!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+            }
+            sleep(seconds(10.0)).await;
+            for node in 0..left {
+                script.order(node, |world, it| world.kill(it)).await;
+            }
+            sleep(seconds(50.0)).await;
+            cancel(&script, id, &[2]).await?;
+            let best = script.best(&client.locate(id).await?).await?;
+            ensure!((best.cost.map(|it| it.two_qubit), best.is_stale) == (Some(4), false));
+            Ok(())
+        });
+    }
+}
