@@ -84,7 +84,7 @@ pub async fn drain(client: &Client, name: &NodeName) -> anyhow::Result<NodeId> {
 
 /// The same. A dead node that `is_removed` next needs no heirs.
 async fn empty(client: &Client, name: &NodeName, is_removed: bool) -> anyhow::Result<NodeId> {
-    let mut noted = Instant::now();
+    let (mut noted, mut has_begun) = (Instant::now(), false);
     loop {
         let overview = overview(client).await?;
         let found @ (id, node) = member(&overview, name)
@@ -92,15 +92,22 @@ async fn empty(client: &Client, name: &NodeName, is_removed: bool) -> anyhow::Re
         if node.is_draining && overview.dispensable.contains(name.as_str()) {
             return Ok(*id);
         }
-        if node.is_up() || !is_removed {
-            check_heirs(&overview, found)?;
+        if (node.is_up() || !is_removed)
+            && let Err(refusal) = check_heirs(&overview, found)
+        {
+            if has_begun {
+                let _or_it_has_restarted = propose(client, Command::Stay(*id, node.starts)).await?;
+            }
+            return Err(refusal);
         }
         let held = overview.seats.get(id).copied().unwrap_or(0);
         if !node.is_draining {
             match propose(client, Command::Drain(*id, node.starts)).await? {
-                Ok(_) | Err(Refusal::Superseded) => continue,
+                Ok(_) => has_begun = true,
+                Err(Refusal::Superseded) => {}
                 Err(refusal) => bail!("cannot drain {name}: {refusal}"),
             }
+            continue;
         } else if node.is_up() && held == 0 {
             check_logs(client, name).await?;
         }

@@ -119,6 +119,7 @@ fn is_for_clients(command: &Command) -> bool {
             | Undelete(..)
             | Finish(Fence { epoch: 0, .. }, _)
             | Drain(..)
+            | Stay(..)
             | Remove(..)
             | GiveUp(..)
             | Recover(..)
