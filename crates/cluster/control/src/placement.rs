@@ -3,10 +3,11 @@
 //! 1. Each is on a machine of its own, and has the memory.
 //! 2. No zone has more than two of the five, or else as few more as can be.
 //! 3. The leader has just heard from each.
-//! 4. The five already share a group, so that few sets of three machines hold any majority.
-//! 5. They are the least loaded.
+//! 4. A region's are not all those of its circuit's input, which must outlive them.
+//! 5. The five already share a group, so that few sets of three machines hold any majority.
+//! 6. They are the least loaded.
 //!
-//! `journal/placement.md` has what the fourth gains and costs.
+//! `journal/placement.md` has what the fifth gains and costs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -97,6 +98,8 @@ pub struct Placer {
     pub(crate) group_size: usize,
     /// Those of the running circuits.
     owners: BTreeMap<CircuitId, NodeId>,
+    /// The holders of those circuits' inputs.
+    inputs: BTreeMap<CircuitId, Vec<NodeId>>,
     /// The names of a few nodes that would take seats but for their disks.
     full: Vec<String>,
 }
@@ -105,6 +108,11 @@ pub struct Placer {
 fn number<T: Ord>(seen: &mut BTreeMap<T, usize>, value: T) -> usize {
     let next = seen.len();
     *seen.entry(value).or_insert(next)
+}
+
+/// Whether the loss of `nodes` would be that of all the `holders` of some group.
+fn covers(nodes: &[usize], holders: &[usize]) -> bool {
+    !holders.is_empty() && holders.iter().all(|it| nodes.contains(it))
 }
 
 impl Placer {
@@ -154,8 +162,14 @@ impl Placer {
             .take(MAX_REPLICAS)
             .collect();
         let owned = |&node| (state.index.load(node).circuits.iter()).map(move |&it| (it, node));
+        let owners = BTreeMap::from_iter(state.nodes().keys().flat_map(owned));
+        let input = |&id| {
+            let files = state.circuit(id).ok()?.input?.files;
+            Some((id, state.group(files.group).ok()?.nodes().collect()))
+        };
         let mut placer = Self {
-            owners: state.nodes().keys().flat_map(owned).collect(),
+            inputs: owners.keys().filter_map(input).collect(),
+            owners,
             places: nodes.iter().map(|it| it.id).zip(0..).collect(),
             nodes,
             zones,
@@ -210,8 +224,14 @@ impl Placer {
             let next = self.next_seat(&fresh, need, None, is_doubted);
             fresh.push(next.ok_or(Refusal::NoRoom(group.bytes))?);
         }
+        let input = match group.purpose {
+            Purpose::Region(fence) => self.inputs.get(&fence.circuit),
+            Purpose::Files | Purpose::Bare => None,
+        };
+        let input = input.map_or_else(Vec::new, |it| self.places_of(it));
+        self.part_from(&input, &mut fresh, need);
         let copyset = self
-            .copyset_like(&fresh, need)
+            .copyset_like(&fresh, need, &input)
             .unwrap_or_else(|| self.add_copyset(fresh, 0));
         let copyset = &mut self.copysets[copyset];
         let mut seats = Vec::from_iter(copyset.nodes.iter().map(|&it| self.nodes[it].id));
@@ -343,8 +363,26 @@ impl Placer {
         best.map(|(_, place)| place)
     }
 
-    /// The most used copyset that has one of the `fresh` nodes, and is about as good as those.
-    fn copyset_like(&self, fresh: &[usize], need: Need) -> Option<usize> {
+    /// If the `fresh` nodes are all those of an `input`, it gives one seat to another node that lies as well.
+    fn part_from(&self, input: &[usize], fresh: &mut [usize], need: Need) {
+        if !covers(fresh, input) {
+            return;
+        }
+        let is_free = |node| {
+            let place = self.places[&node];
+            (!self.nodes[place].is_doubted && !fresh.contains(&place)).then_some(false)
+        };
+        let parted = (0..fresh.len()).rev().find_map(|seat| {
+            let mut set = fresh.to_vec();
+            set.remove(seat);
+            set.push(self.next_seat(&set, need, None, is_free)?);
+            (!covers(&set, input) && self.worst_of(&set).0 <= self.worst_of(fresh).0).then_some(set)
+        });
+        parted.inspect(|it| fresh.copy_from_slice(it));
+    }
+
+    /// The most used copyset that has one of the `fresh` nodes, and is about as good as those beside an `input`.
+    fn copyset_like(&self, fresh: &[usize], need: Need, input: &[usize]) -> Option<usize> {
         // The greatest alone would leave four nodes of nine idle, since five must include a loaded one.
         let loads = |set: &[usize]| {
             let each = set.iter().map(|&it| self.nodes[it].load_with(need));
@@ -362,6 +400,7 @@ impl Placer {
         let is_as_good = |&copyset: &usize| {
             let set = &self.copysets[copyset].nodes;
             set.len() == fresh.len()
+                && (!covers(set, input) || covers(fresh, input))
                 && doubted(set) <= doubted(fresh)
                 && set.iter().all(|&it| self.nodes[it].has_room(need))
                 && loads(set)

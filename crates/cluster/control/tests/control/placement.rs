@@ -146,3 +146,23 @@ fn only_nodes_that_store_and_are_up_get_seats_while_there_are_enough() {
         assert!(nodes.len() == 5 && nodes.first() > Some(&NodeId(1)));
     }
 }
+
+#[test]
+fn a_region_is_not_on_the_five_machines_of_its_input_if_there_is_a_sixth() {
+    for (nodes, zones) in [(6, 0), (6, 3), (8, 0), (9, 3), (12, 0)] {
+        let mut fleet = Fleet::new(nodes, zones);
+        let job = fleet.submit(20);
+        for place in 0..20 {
+            let circuit = fleet.upload(job, place, MIB);
+            fleet.step();
+            let input = fleet.state.circuit(circuit).unwrap().input.unwrap();
+            let region = fleet.place(job, Some(place), MIB).unwrap();
+            let [input, region] =
+                [input.files.group, region].map(|it| BTreeSet::from_iter(fleet.nodes_of(it)));
+            assert!(
+                region.len() == 5 && input != region,
+                "{nodes} {zones} {place}"
+            );
+        }
+    }
+}

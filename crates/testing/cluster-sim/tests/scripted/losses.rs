@@ -393,7 +393,7 @@ fn known_issue_five_replicas_that_are_lost_with_the_owner_take_a_circuits_gain()
     lose_replicas_and_control(12, Doomed::Owner);
 }
 
-/// On eight machines the same five hold both.
+/// That takes six machines at once.
 #[test]
 #[should_panic(expected = "the reported gain is lost")]
 fn known_issue_five_replicas_that_are_lost_with_the_input_take_a_circuits_gain() {
