@@ -143,22 +143,28 @@ fn write_time(file: &fs::Metadata) -> (i64, i64) {
 fn read_direct(file: &fs::File, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {
     use rustix::fs::{OFlags, fcntl_setfl};
 
-    const SECTOR: usize = SECTOR_BYTES as usize;
+    /// No device has larger sectors.
+    const LARGEST_SECTOR: usize = 64 << 10;
+
     match fcntl_setfl(file, OFlags::DIRECT) {
         Err(rustix::io::Errno::INVAL) => return Ok(None),
         outcome => outcome?,
     }
     // The offset, the length and the buffer must all be aligned.
-    let lead = (offset % SECTOR_BYTES) as usize;
-    let span = (lead + length).next_multiple_of(SECTOR);
-    let mut buffer = vec![0; span + SECTOR];
-    let start = buffer.as_ptr().align_offset(SECTOR);
-    let sectors = &mut buffer[start..start + span];
-    let read = file.read_at(sectors, offset - lead as u64);
+    let read_in = |sector: usize| {
+        let lead = (offset % sector as u64) as usize;
+        let span = (lead + length).next_multiple_of(sector);
+        let mut buffer = vec![0; span + sector];
+        let start = buffer.as_ptr().align_offset(sector);
+        let sectors = &mut buffer[start..start + span];
+        match file.read_at(sectors, offset - lead as u64) {
+            Err(cause) if cause.kind() == io::ErrorKind::InvalidInput => None,
+            read => Some(read.map(|it| sectors[lead..it.clamp(lead, lead + length)].to_vec())),
+        }
+    };
+    let read = read_in(SECTOR_BYTES as usize).or_else(|| read_in(LARGEST_SECTOR));
     fcntl_setfl(file, OFlags::empty())?;
-    Ok(Some(
-        sectors[lead..read?.clamp(lead, lead + length)].to_vec(),
-    ))
+    read.transpose()
 }
 
 #[cfg(not(target_os = "linux"))]
