@@ -79,6 +79,8 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // A data folder may be open to others, as the top of a disk is.
+    nix::sys::stat::umask(nix::sys::stat::Mode::from_bits_truncate(0o077));
     unmap_when_freed();
     let cluster = Cluster::load(&args.cluster)?;
     let cores = std::thread::available_parallelism()?.get();
