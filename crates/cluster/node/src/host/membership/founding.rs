@@ -6,7 +6,8 @@
 //! 2. One that has been a member, or has heard of one, ends the founding for good.
 //! 3. Any other pledges itself to one candidate at a time.
 //! 4. With the pledges of all, the candidate has each store who is to vote. After a wait two thirds will do,
-//!    if all of them have the keys' founding token, which is gone once a cluster has been founded.
+//!    if all of them have the keys' founding token, which is gone once a cluster has been founded, and if
+//!    no machine [remembers](founding_mark) one.
 //! 5. The first voter writes the first state. The cluster exists once that log has had a leader.
 //!
 //! An attempt that is cut short after 4 may have left a log on a silent node. So the next needs the pledges of
@@ -17,6 +18,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -37,7 +39,7 @@ use super::calls::failure;
 use super::heartbeats::NO_LEADER;
 use super::{Ask, Told};
 use crate::network::{Line, Network};
-use crate::{Error, Host, NodeName};
+use crate::{Cluster, Error, Host, NodeName};
 
 /// How long the first listed node listens for a knock before it stands. A link redials twice a second.
 const FIRST_WAIT: Duration = Duration::from_millis(1_500);
@@ -369,6 +371,12 @@ pub(super) async fn begin_log(
     Ok(())
 }
 
+/// A file in the machine's memory, which says that `node` has seen the cluster. It outlives a wipe, and needs no keys
+/// that can be written.
+fn founding_mark(cluster: &Cluster, node: &NodeName) -> Option<PathBuf> {
+    Some(super::voter::mark_of(cluster, node)?.with_extension("founded"))
+}
+
 impl Host {
     fn knows_of_cluster(&self, controller: &Controller) -> bool {
         let position = self
@@ -434,7 +442,11 @@ impl Host {
             recoveries: keeper.position().map_or(0, |it| it.0.recoveries),
             is_earlier: self.awaits_import(),
             has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
-            mark: (self.network()).and_then(|it| it.cluster().marked_voters()),
+            mark: (self.network()).and_then(|it| {
+                let remembers =
+                    founding_mark(&it.cluster(), self.name()).is_some_and(|it| it.exists());
+                (it.cluster().marked_voters()).or(remembers.then(Founders::new))
+            }),
             unlisted: (self.network())
                 .map_or_else(Founders::new, |it| it.cluster().unlisted_voters()),
             foundings: keeper.foundings(),
@@ -507,7 +519,9 @@ impl Host {
         while !self.knows_of_cluster(&*self.started_controller().await) {
             sleep(ASKING_GAP).await;
         }
-        let mut marked = None;
+        let (mut marked, cluster, name) = (None, network.cluster(), self.name().clone());
+        let remember = move || founding_mark(&cluster, &name).map(std::fs::File::create);
+        let _or_only_the_keys_tell = spawn_blocking(remember).await;
         loop {
             let contacts = network.control.learnt();
             let voters = Founders::from_iter(contacts.iter().map(|it| split_contact(it).0.into()));
