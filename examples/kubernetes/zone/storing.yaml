@@ -42,7 +42,11 @@ spec:
           volumeMounts:
             - {name: cluster, mountPath: /etc/regraft, readOnly: true}
             - {name: data, mountPath: /var/lib/regraft}
+            - {name: memory, mountPath: /dev/shm}
       volumes:
+        # The host's, which outlasts the pod. A voter keeps the mark there by which it can vote at once after a restart.
+        - name: memory
+          hostPath: {path: /dev/shm, type: Directory}
         - name: cluster
           secret:
             secretName: regraft-node

@@ -40,6 +40,11 @@ pub struct Config {
     /// Whether the folder is known not to be the very one on which the node last ran. A snapshot of a
     /// volume leaves no such sign.
     pub is_copy: bool,
+    /// Whether such a folder may as well be the old one after a change of its files' owner or label. It is then no
+    /// copy if its log matches the [mark](Config::mark), as a snapshot that does would be none.
+    pub is_in_place: bool,
+    /// How long a few voters that may all be old disks wait for a call from those who have joined since.
+    pub listening: Duration,
     /// Whom a copy asks besides the members of its log, from whom it may have run apart.
     pub acquaintances: Vec<Peer>,
     /// A path of the node's own in the [machine's memory](regraft_runtime::fs::memory_folder), by which its
@@ -60,6 +65,8 @@ impl Config {
             me,
             compact_after_bytes: 4 << 20,
             is_copy: false,
+            is_in_place: false,
+            listening: Duration::ZERO,
             acquaintances: Vec::new(),
             mark: None,
         }

@@ -34,4 +34,9 @@ pub trait Transport: Send + Sync + 'static {
     fn candidates(&self) -> Vec<Peer> {
         Vec::new()
     }
+
+    /// Those of them that some node has named as voters, at the addresses that it had.
+    fn voters(&self) -> Vec<Peer> {
+        Vec::new()
+    }
 }

@@ -45,6 +45,11 @@ pub fn identity(path: &Path) -> io::Result<u128> {
     Ok(simulator::current().map_or(real, |_| 0))
 }
 
+/// Whether two [identities](identity) differ at most in their time, as after `chown`.
+pub fn is_same_inode(one: u128, other: u128) -> bool {
+    one >> 64 == other >> 64
+}
+
 /// A folder of this user's alone that is in the machine's memory, if there can be one. It outlasts the
 /// process, but no restart of the machine, and no snapshot of a disk has it. Its entries may go at any time.
 pub fn memory_folder() -> Option<PathBuf> {

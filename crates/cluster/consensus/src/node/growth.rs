@@ -9,6 +9,7 @@
 //! ```
 //!
 //! So such voters first ask every node that may vote by now. If a folder is known to be a copy, they wait for all of those.
+//! The later voters knock on the first nodes, which [listen](crate::Config::listening) for that.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,12 +23,24 @@ use crate::message::{Reply, Request};
 use crate::protocol::{Report, Survey};
 
 impl Node {
-    /// [Looks](Node::look), and also beyond a log that [may be outgrown](Survey::may_be_outgrown). Returns the silent
-    /// nodes that must be heard before anyone goes on from it.
+    /// [Looks](Node::look), and returns the silent nodes that must be heard before anyone goes on, or be given up by a
+    /// recovery: those who may have joined later, and [the rest of a restore](Survey::unheard_after_restore).
     pub(super) async fn look_around(
         &self,
         contacts: &mut Contacts,
     ) -> io::Result<(Survey, Vec<Peer>)> {
+        let (survey, mut awaited) = self.look_beyond(contacts).await?;
+        if awaited.is_empty()
+            && let Ok(part) = survey.sufficient_part()
+        {
+            awaited = part.unheard_after_restore();
+            awaited.retain(|it| !survey.reports.contains_key(&it.id));
+        }
+        Ok((survey, awaited))
+    }
+
+    /// Looks also beyond a log that [may be outgrown](Survey::may_be_outgrown).
+    async fn look_beyond(&self, contacts: &mut Contacts) -> io::Result<(Survey, Vec<Peer>)> {
         let mut survey = self.look(contacts).await?;
         if !survey.may_be_outgrown() || self.state.lock().has_recovered {
             return Ok((survey, Vec::new()));
@@ -83,7 +96,7 @@ impl Node {
     }
 
     /// The report of `peer`, which is not woken to fetch a log.
-    async fn peek(&self, peer: &Peer) -> Option<Report> {
+    pub(super) async fn peek(&self, peer: &Peer) -> Option<Report> {
         let probe = Request::Probe {
             from: self.config.me.clone(),
             has_log: false,

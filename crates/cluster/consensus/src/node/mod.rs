@@ -57,6 +57,8 @@ struct State {
     has_recovered: bool,
     /// The nodes with logs that have called since the last survey. They may be all that this one knows.
     callers: BTreeMap<NodeId, Peer>,
+    /// The members that have called from another address than the log's, and with no log.
+    replacements: BTreeMap<NodeId, Peer>,
     /// How many parts of the log it has fetched at the gate.
     fetched: u64,
 }

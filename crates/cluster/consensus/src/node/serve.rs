@@ -28,6 +28,8 @@ impl Node {
             } => {
                 if has_log {
                     self.note_caller(from.clone());
+                } else {
+                    self.note_replacement(&from);
                 }
                 let start =
                     start.and_then(|(start, process)| (process == self.process).then_some(start));
@@ -53,6 +55,16 @@ impl Node {
         self.has_caller.notify_one();
     }
 
+    /// Notes a `caller` with no log, if it is a member at another address.
+    fn note_replacement(&self, caller: &Peer) {
+        let known = self
+            .storage
+            .read(|log| log.membership()?.members.peer(caller.id));
+        if known.is_some_and(|it| it != *caller) {
+            (self.state.lock().replacements).insert(caller.id, caller.clone());
+        }
+    }
+
     /// Syncs any `start` of the node that asks, and then describes the disk.
     pub(super) async fn report(&self, asker: NodeId, start: Option<Start>) -> io::Result<Report> {
         if let Some(start) = start {
@@ -62,7 +74,8 @@ impl Node {
         // In this order, so that no log from before the gate is said to be caught up.
         let has_caught_up = self.state.lock().has_caught_up;
         let mut report = self.storage.read(|log| log.report(self.process));
-        report.is_copy = self.config.is_copy && !has_caught_up;
+        let is_only_touched = self.config.is_in_place && report.intact_since.is_some();
+        report.is_copy = self.config.is_copy && !is_only_touched && !has_caught_up;
         if has_caught_up {
             (report.standing, report.intact_since) = (Standing::CaughtUp, None);
         }

@@ -20,9 +20,8 @@ use crate::{Peer, Role};
 /// The wait between looks doubles from the first of these to the second.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 const MOST_PAUSE: Duration = Duration::from_secs(1);
-/// How long restored voters that could go on wait for [the rest](Survey::unheard_after_restore), and any for
-/// [witnesses](Survey::unheard_witnesses).
-const RESTORE_PATIENCE: Duration = Duration::from_secs(15);
+/// How long voters that could go on wait for [witnesses](Survey::unheard_witnesses).
+const WITNESS_PATIENCE: Duration = Duration::from_secs(15);
 
 /// Whom to ask, and where.
 pub type Contacts = BTreeMap<NodeId, Peer>;
@@ -31,15 +30,12 @@ impl Node {
     /// Returns once the disk holds all that the node has ever promised, with the turn to run Raft.
     pub(super) async fn pass_gate(self: &Arc<Self>) -> io::Result<(Start, OwnedMutexGuard<()>)> {
         let (mut gate, mut contacts, mut pause) = (Gate::default(), Contacts::new(), LEAST_PAUSE);
-        let mut held_since = None;
+        let (mut held_since, began) = (None, Instant::now());
         let mut next_step = |gate: &mut Gate, survey: Survey| {
-            let (step, mut unheard) = (gate.step(&survey), survey.unheard_after_restore());
-            if unheard.is_empty() {
-                unheard = survey.unheard_witnesses();
-            }
+            let (step, unheard) = (gate.step(&survey), survey.unheard_witnesses());
             let is_held = !matches!(step, Step::Wait(_))
                 && !unheard.is_empty()
-                && held_since.get_or_insert_with(Instant::now).elapsed() < RESTORE_PATIENCE;
+                && held_since.get_or_insert_with(Instant::now).elapsed() < WITNESS_PATIENCE;
             match is_held {
                 true => Step::Wait(Obstacle::Missing(unheard)),
                 false => step,
@@ -53,7 +49,10 @@ impl Node {
             }
             let (survey, awaited) = self.look_around(&mut contacts).await?;
             let was_small = survey.may_be_outgrown();
-            let mut step = match awaited.is_empty() {
+            let may_all_be_old =
+                was_small && !survey.reports.keys().any(|&it| survey.is_intact(it));
+            let listens = may_all_be_old && began.elapsed() < self.config.listening;
+            let mut step = match awaited.is_empty() && !listens {
                 true => next_step(&mut gate, survey),
                 false => Step::Wait(Obstacle::Missing(awaited)),
             };
@@ -86,11 +85,30 @@ impl Node {
             }
             drop(turn);
             if step == Step::Wait(Obstacle::NoCluster) {
-                self.has_caller.notified().await;
+                self.await_caller().await;
             } else {
                 sleep(pause).await;
                 pause = MOST_PAUSE.min(2 * pause);
             }
+        }
+    }
+
+    /// Waits with no log. Voters that have this node at another address would never call, so it shows itself to them.
+    async fn await_caller(&self) {
+        let show_itself = async {
+            loop {
+                sleep(MOST_PAUSE).await;
+                let (voters, me) = (self.transport.voters(), &self.config.me);
+                if voters.iter().any(|it| it.id == me.id && it != me) {
+                    let others = voters.iter().filter(|it| it.id != me.id);
+                    join_all(others.map(|it| self.peek(it))).await;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.has_caller.notified() => {}
+            never = show_itself => never,
         }
     }
 
@@ -138,6 +156,15 @@ impl Node {
             let is_new = |it: &&Peer| !survey.reports.contains_key(&it.id) && !asked.contains(*it);
             let new = Vec::from_iter(contacts.values().filter(is_new).cloned());
             if new.is_empty() {
+                let mut moved = self.state.lock().replacements.clone();
+                moved.retain(|id, _| !survey.reports.contains_key(id));
+                if !moved.is_empty() {
+                    let peers = moved.values().cloned().collect();
+                    survey
+                        .reports
+                        .extend(self.survey(peers, None).await?.reports);
+                    contacts.extend(moved);
+                }
                 return Ok(survey);
             }
             asked.extend(new.clone());

@@ -134,6 +134,11 @@ impl Files {
         self.mark.set(&[next])
     }
 
+    /// See [`Mark::renew`]. The current file must have been written by this process.
+    pub fn renew_mark(&self) {
+        self.mark.renew(self.digest);
+    }
+
     /// Whether something else has written to the current file. It fails if that is gone.
     pub fn is_overwritten(&mut self) -> io::Result<bool> {
         self.files[0].inspect()

@@ -4,6 +4,7 @@ use std::fs;
 use std::io;
 use std::path::PathBuf;
 
+use regraft_runtime::fs::memory_folder;
 use regraft_store::BlobId;
 
 /// A hash of a file's frames.
@@ -34,6 +35,13 @@ impl Mark {
         target.is_some_and(|it| it.iter().any(|part| *part == *digest.text()))
     }
 
+    /// Allows `digest` again, if the mark has been taken away.
+    pub fn renew(&self, digest: Digest) {
+        if self.0.as_ref().is_some_and(|it| !it.is_symlink()) {
+            let _or_there_is_still_none = self.set(&[digest]);
+        }
+    }
+
     /// Allows only `digests`, or else nothing. It fails if an earlier mark may have stayed.
     pub fn set(&self, digests: &[Digest]) -> io::Result<()> {
         let Some(path) = &self.0 else {
@@ -44,8 +52,13 @@ impl Mark {
             path.with_extension("new"),
         );
         let _left_by_a_crash = fs::remove_file(&draft);
-        let written =
-            std::os::unix::fs::symlink(target, &draft).and_then(|()| fs::rename(&draft, path));
+        let link = || std::os::unix::fs::symlink(&target, &draft);
+        let linked = link().or_else(|cause| match cause.kind() {
+            // Whoever empties the machine's memory takes the folder too.
+            io::ErrorKind::NotFound => memory_folder().map_or(Err(cause), |_| link()),
+            _ => Err(cause),
+        });
+        let written = linked.and_then(|()| fs::rename(&draft, path));
         (written.or_else(|_| fs::remove_file(path)))
             .or_else(|error| fs::read_link(path).map_or(Ok(()), |_| Err(error)))
     }

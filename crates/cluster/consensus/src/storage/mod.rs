@@ -32,6 +32,8 @@ const LINGER: Duration = Duration::from_millis(200);
 const SLICE_BYTES: u64 = 64 << 10;
 const SLICE_PAUSE: Duration = Duration::from_millis(200);
 const SCRUB_REST: Duration = Duration::from_secs(10);
+/// How soon a [`Mark`] that has been taken away is back.
+const MARK_GAP: Duration = Duration::from_secs(1);
 
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -163,7 +165,11 @@ impl Storage {
     pub async fn keep_writing(&self, mut files: Files) -> io::Error {
         let mut scrub_at = Instant::now() + SCRUB_REST;
         let error = loop {
-            let has_work = timeout_at(scrub_at, self.has_work.notified()).await.is_ok();
+            let wake_at = scrub_at.min(Instant::now() + MARK_GAP);
+            let has_work = timeout_at(wake_at, self.has_work.notified()).await.is_ok();
+            if !self.state.lock().must_rewrite {
+                files.renew_mark();
+            }
             if Instant::now() >= scrub_at {
                 match self.scrub(files).await {
                     Ok((returned, rest)) => (files, scrub_at) = (returned, Instant::now() + rest),

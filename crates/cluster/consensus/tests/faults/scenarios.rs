@@ -296,7 +296,7 @@ fn so_is_one_that_has_run_apart_while_the_others_stood_still() {
 }
 
 #[test]
-fn restored_voters_wait_for_the_copy_that_was_made_last_but_not_for_ever() {
+fn restored_voters_wait_for_the_copy_that_was_made_last_or_for_a_recovery() {
     for_seeds(4, |seed| {
         let mut cluster = Cluster::running(seed, 7, 7)?;
         let early = Vec::from_iter((0..6).map(|it| cluster.image(it)));
@@ -306,10 +306,13 @@ fn restored_voters_wait_for_the_copy_that_was_made_last_but_not_for_ever() {
         cluster.board.borrow_mut().record = Record::default();
         cluster.board.borrow_mut().copies.extend(0..7);
         (0..6).try_for_each(|it| cluster.restart_on(it, &early[it]))?;
+        cluster.world.run_for(ms(60_000))?;
+        assert_eq!(cluster.status(0).missing, peers([6]));
         if seed == 0 {
+            cluster.board.borrow_mut().wanted = peers(0..6);
+            cluster.ask(0, async |node| node.recover(None).await)??;
             return cluster.progress();
         }
-        cluster.world.run_for(ms(10_000))?;
         cluster.start([6]);
         cluster.settle()
     });

@@ -97,3 +97,9 @@ fn the_scaling_metric_follows_the_running_jobs() {
     succeed(&mut cluster.command(&["stop", "night"]));
     await_cores("0");
 }
+
+#[test]
+fn a_storing_pod_has_the_hosts_memory_for_its_mark() {
+    assert!(STORING.contains("{name: memory, mountPath: /dev/shm}"));
+    assert!(after(STORING, "- name: memory\n").contains("hostPath: {path: /dev/shm,"));
+}

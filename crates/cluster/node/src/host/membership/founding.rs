@@ -48,6 +48,10 @@ const TURN: Duration = Duration::from_millis(300);
 /// A candidate asks so many before it connects to all. They mostly show that there is no need.
 const FIRST_ASKED: usize = 16;
 const KNOCK_GAP: Duration = Duration::from_millis(500);
+/// How long old disks of a small cluster listen for one.
+pub(super) const LISTENING: Duration = Duration::from_secs(2);
+/// The voters of such a cluster are among so many of the first storing nodes.
+const FIRST_NODES: usize = 4;
 /// One voter knocks on no more nodes. Over 47 listed ones, it is a matter of chance that a founding meets one.
 const MAX_KNOCKS: usize = 16;
 const ASKING_GAP: Duration = Duration::from_millis(250);
@@ -535,9 +539,10 @@ impl Host {
     }
 
     /// While this node votes and the cluster file does not list it, tells some listed nodes of the cluster.
-    /// No candidate would ask it.
+    /// No candidate would ask it. While it leads, it also tells those of the first members that have lost their vote,
+    /// since their backups may know of no later node.
     pub(super) async fn knock(self, network: Arc<Network>) {
-        let mut lines = Vec::new();
+        let (mut lines, mut elders) = (Vec::new(), Assembly::new(&self, &network));
         loop {
             sleep(KNOCK_GAP).await;
             let status = self.started_controller().await.status().borrow().clone();
@@ -552,9 +557,25 @@ impl Host {
                 let chosen = listed.iter().cycle().skip(random_range(0..listed.len()));
                 lines.extend(chosen.take(count).map(|it| network.line(&it.name)));
             }
+            let first = |state: &State| {
+                let storing = state
+                    .nodes()
+                    .values()
+                    .map(|it| &it.profile)
+                    .filter(|it| it.stores);
+                Vec::from_iter(storing.take(FIRST_NODES).cloned())
+            };
+            let first = (status.role == Role::Leader).then(|| self.glance_at_control(first));
+            let mut first = first.flatten().unwrap_or_default();
+            first.retain(|it| !status.voters.contains(&peer_of(&it.name, &it.address)));
+            first
+                .iter()
+                .for_each(|it| network.learn_text(&it.name, &it.address));
+            elders.connect(first.iter().flat_map(|it| it.name.parse()).collect());
             let voters = status.leader.into_iter().chain(status.voters);
             let knock = Ask::Knock(voters.map(|it| it.address).collect());
-            let calls = Vec::from_iter(lines.iter().map(|it| it.ask(knock.clone())));
+            let lines = lines.iter().chain(elders.lines.values());
+            let calls = Vec::from_iter(lines.map(|it| it.ask(knock.clone())));
             let _mostly_dead = timeout(KNOCK_GAP, join_all(calls)).await;
         }
     }

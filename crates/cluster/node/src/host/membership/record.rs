@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use regraft_control::{FolderId, Holding};
 use regraft_controller::{Orders, Position};
-use regraft_runtime::fs::identity;
+use regraft_runtime::fs::{identity, is_same_inode};
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
@@ -233,6 +233,12 @@ impl Keeper {
     pub fn is_copy(&self) -> bool {
         let home = *self.home.lock();
         self.current.lock().0.home.is_some_and(|it| it != home)
+    }
+
+    /// See [`regraft_consensus::Config::is_in_place`].
+    pub fn is_in_place(&self) -> bool {
+        let home = *self.home.lock();
+        (self.current.lock().0.home).is_some_and(|it| is_same_inode(it, home))
     }
 
     pub fn foundings(&self) -> Vec<Founders> {

@@ -55,6 +55,10 @@ impl Transport for VoterChannel {
             .map(|it| peer(it))
             .collect()
     }
+
+    fn voters(&self) -> Vec<Peer> {
+        self.control.learnt().iter().map(|it| peer(it)).collect()
+    }
 }
 
 fn peer(contact: &str) -> Peer {
@@ -181,6 +185,8 @@ impl Host {
         );
         let config = Config {
             is_copy: (self.0.membership.keeper.as_ref()).is_some_and(|it| it.is_copy()),
+            is_in_place: (self.0.membership.keeper.as_ref()).is_some_and(|it| it.is_in_place()),
+            listening: super::founding::LISTENING,
             acquaintances: network.control.learnt().iter().map(|it| peer(it)).collect(),
             mark: mark_of(&network.cluster(), self.name()),
             ..Config::new(me.clone())
