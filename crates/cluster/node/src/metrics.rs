@@ -34,7 +34,9 @@ pub(crate) async fn serve_http(
         let plain = |status, words: &str| Response::builder().status(status).body(words.to_owned());
         match request.uri().path() {
             "/healthz" => plain(StatusCode::OK, "ok\n"),
-            "/readyz" if host.inspect().await.is_ready() => plain(StatusCode::OK, "ready\n"),
+            "/readyz" if host.inspect().await.is_ready() && !host.is_alone().await => {
+                plain(StatusCode::OK, "ready\n")
+            }
             "/readyz" => plain(StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
             "/metrics" if pages == Pages::All => Response::builder()
                 .header(CONTENT_TYPE, OPEN_METRICS)

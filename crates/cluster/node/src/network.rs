@@ -45,14 +45,25 @@ struct Dialer {
 impl Dialer {
     fn dial(self: &Arc<Self>, node: &NodeName, said: Option<Address>) -> Arc<Link> {
         let (dialer, name) = (self.clone(), node.clone());
-        Link::new(
+        let link = Link::new(
             self.full_name(node),
             self.size(),
             Box::new(move || dialer.directory.lock().addresses(&name, said.as_ref())),
             self.keys.clone(),
             self.traffic.clone(),
             self.runtime.clone(),
-        )
+        );
+        let dialer = self.clone();
+        (link.meet).get_or_init(|| Box::new(move |name, address| dialer.meet(name, address)));
+        link
+    }
+
+    /// Notes where a node with this `full_name` has answered in another's place, if it is of this cluster.
+    fn meet(&self, full_name: &str, address: &Address) {
+        let node = full_name.split(' ').next().and_then(|it| it.parse().ok());
+        if let Some(node) = node.filter(|it| self.full_name(it) == full_name) {
+            self.directory.lock().meet(node, address.clone());
+        }
     }
 
     fn full_name(&self, node: &NodeName) -> String {

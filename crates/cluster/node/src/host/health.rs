@@ -4,8 +4,11 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use regraft_control::Kind;
+use regraft_controller::split_contact;
 use regraft_runtime::collections::HashSet;
 use regraft_store::{Seat, Stop};
 use tokio::time::timeout;
@@ -14,7 +17,7 @@ use super::plan::Goal;
 use super::slots::{Slot, Source};
 use super::{DataFolder, GroupHandle, Host, holding, stall};
 use crate::protocol::Call;
-use crate::{Client, GroupStatus, NodeStatus, Reading};
+use crate::{Client, GroupStatus, NodeName, NodeStatus, Reading};
 
 /// How long a status waits for the look at control's log, which comes after any write that is under way.
 const CONTROL_LOG_PATIENCE: Duration = Duration::from_secs(1);
@@ -34,6 +37,18 @@ impl Host {
         let mut status = self.status();
         status.control.log_fault = fault;
         status
+    }
+
+    /// Whether it is one of several voters, and has neither a leader nor an answer from any of the others.
+    pub(crate) async fn is_alone(&self) -> bool {
+        let log = self.controller().map(|it| it.status().borrow().clone());
+        let voters = log.into_iter().filter(|it| it.leader.is_none());
+        let names =
+            (voters.flat_map(|it| it.voters)).flat_map(|it| split_contact(&it.address).0.parse());
+        let others = Vec::<NodeName>::from_iter(names.filter(|it| it != self.name()));
+        let client = self.client().with_patience(Client::LINK_PATIENCE);
+        let mut pings = FuturesUnordered::from_iter(others.iter().map(|it| client.ping(it)));
+        !others.is_empty() && (&mut pings).all(|it| std::future::ready(it.is_err())).await
     }
 
     /// The node's figures now. A replica whose log is gone is not ready, and is opened again. One of a hidden job is

@@ -29,6 +29,8 @@ pub(super) struct Directory {
     pub learnt: BTreeMap<NodeName, Address>,
     /// The nodes whose address in the file is newer than control's.
     edited: BTreeSet<NodeName>,
+    /// Where nodes have answered that were not sought there.
+    met: BTreeMap<NodeName, Address>,
     /// How many members control has, if it has said so.
     pub members: Option<usize>,
 }
@@ -41,6 +43,7 @@ impl Directory {
             failed: None,
             learnt: BTreeMap::new(),
             edited: BTreeSet::new(),
+            met: BTreeMap::new(),
             members: None,
         }
     }
@@ -85,6 +88,11 @@ impl Directory {
         has_moved
     }
 
+    /// Notes that `node` has answered at an `address` where another was sought.
+    pub fn meet(&mut self, node: NodeName, address: Address) {
+        self.met.insert(node, address);
+    }
+
     /// Where to seek `node`, which control has `said` to be somewhere, if it has just now.
     pub fn addresses(&mut self, node: &NodeName, said: Option<&Address>) -> Vec<Address> {
         let mut all = Vec::from_iter(self.cluster().member(node).map(Member::address));
@@ -92,6 +100,7 @@ impl Directory {
             all.extend(said.or(self.learnt.get(node)).cloned());
         }
         all.dedup();
+        all.extend(self.met.get(node).filter(|it| !all.contains(it)).cloned());
         all
     }
 }

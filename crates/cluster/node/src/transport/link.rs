@@ -113,11 +113,15 @@ impl Waiting {
 /// Looks up where a peer may be, the likeliest first, anew for each attempt to connect.
 pub(crate) type Locate = Box<dyn Fn() -> Vec<Address> + Send + Sync>;
 
+/// Hears the name of another node that has answered at an address.
+pub(crate) type Meet = Box<dyn Fn(&str, &Address) + Send + Sync>;
+
 /// The way to one peer.
 pub(crate) struct Link {
     /// The name that the peer must [serve](super::serve) under.
     peer: String,
     locate: Locate,
+    pub meet: std::sync::OnceLock<Meet>,
     keys: Keys,
     traffic: Arc<Traffic>,
     runtime: Handle,
@@ -157,6 +161,7 @@ impl Link {
         Arc::new(Self {
             peer,
             locate,
+            meet: Default::default(),
             keys,
             traffic,
             runtime,
@@ -317,16 +322,17 @@ impl Link {
         idle
     }
 
-    async fn connect(&self) -> io::Result<TcpStream> {
+    async fn connect(&self) -> io::Result<(TcpStream, Address)> {
         let mut addresses = (self.locate)();
         let turn = self.misdialled.load(Relaxed).checked_rem(addresses.len());
         addresses.rotate_left(turn.ok_or_else(|| io::Error::other("its address is not known"))?);
-        let attempt = |(Address { host, port }, place): (Address, u32)| {
+        let attempt = |(address, place): (Address, u32)| {
             Box::pin(async move {
                 if place > 0 {
                     sleep(HEAD_START * place).await;
                 }
-                TcpStream::connect((host, port)).await
+                let socket = TcpStream::connect((address.host.clone(), address.port)).await?;
+                io::Result::Ok((socket, address))
             })
         };
         let attempts = Vec::from_iter(addresses.into_iter().zip(0..).map(attempt));
@@ -334,7 +340,7 @@ impl Link {
     }
 
     async fn converse(&self, session: &Session) -> io::Result<()> {
-        let socket = self.connect().await?;
+        let (socket, address) = self.connect().await?;
         // Beforehand, since the system of a process that hangs still accepts, and the handshake then never ends.
         self.misdialled.fetch_add(1, Relaxed);
         let stream = self.keys.connect(socket).await;
@@ -343,11 +349,16 @@ impl Link {
         let _open = self.traffic.opened();
         tokio::select! {
             outcome = session.outbox.drain(sink, &self.traffic) => outcome,
-            outcome = self.listen(session, source) => outcome,
+            outcome = self.listen(session, source, &address) => outcome,
         }
     }
 
-    async fn listen(&self, session: &Session, source: impl AsyncRead + Unpin) -> io::Result<()> {
+    async fn listen(
+        &self,
+        session: &Session,
+        source: impl AsyncRead + Unpin,
+        address: &Address,
+    ) -> io::Result<()> {
         let mut reader = FrameReader::new(source, &self.traffic);
         loop {
             let frame = reader
@@ -360,6 +371,7 @@ impl Link {
             }) = &frame
             {
                 let name = String::from_utf8_lossy(body);
+                self.meet.get().inspect(|meet| meet(&name, address));
                 self.misdialled.fetch_add(1, Relaxed);
                 return Err(io::Error::other(format!(
                     "the node at its address is named {name}"
