@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deletion::{EarlyPurge, Fate};
 use crate::group::Group;
-use crate::node::Node;
+use crate::node::{Condition, Node};
 use crate::state::State;
 use crate::{Circuit, Job};
 
@@ -20,7 +20,7 @@ pub struct Health {
     pub short_groups: usize,
     /// Those of them that cannot save.
     pub groups_without_majority: usize,
-    /// Replicas that are up, and copying.
+    /// Replicas that are up, have room, and are copying.
     pub repairs: usize,
     /// Groups that have a majority in one zone, in a cluster of several.
     pub groups_in_one_zone: usize,
@@ -96,10 +96,10 @@ impl State {
             if !group.is_kept_whole() || self.is_left_to_spare(id) {
                 continue;
             }
-            let (serving, up) = (
-                self.serving(group),
-                self.nodes_of(group).filter(|it| it.is_up()),
-            );
+            let serving = self.serving(group);
+            let copying = group.seats.iter().filter(|it| {
+                it.behind_since_ms.is_some() && self.nodes()[&it.node].condition == Condition::Up
+            });
             let whole = machines.len().clamp(group.seats.len(), MAX_REPLICAS);
             if self.is_hidden(group.job) {
                 // What cannot be repaired is no longer anybody's concern.
@@ -113,12 +113,12 @@ impl State {
                         && (holders.any(|it| !self.is_serving(it))
                             || serving < whole && self.has_heir(group));
                 health.short_groups += usize::from(is_short);
-                health.repairs += usize::from(is_short) * (up.count() - serving);
+                health.repairs += usize::from(is_short) * copying.count();
                 continue;
             }
             health.short_groups += usize::from(serving < whole);
             health.groups_without_majority += usize::from(!self.has_majority(group));
-            health.repairs += up.count() - serving;
+            health.repairs += copying.count();
             health.groups_in_one_zone += usize::from(zones.len() > 1 && self.is_in_one_zone(group));
         }
         health

@@ -419,3 +419,23 @@ fn a_former_holder_with_the_last_copy_is_the_survivor() {
     assert!(fleet.nodes_of(group).contains(&former));
     assert_eq!(fleet.state.health(), Health::default());
 }
+
+#[test]
+fn a_replica_on_a_full_disk_is_not_being_copied() {
+    let mut fleet = Fleet::new(5, 0);
+    let job = fleet.submit(1);
+    let group = fleet.files(job).group;
+    let node = fleet.nodes_of(group)[0];
+    let behind = Command::Report {
+        group,
+        seat: regraft_store::Seat(0),
+        generation: 0,
+        is_caught_up: false,
+        order: (1, 1),
+    };
+    fleet.run(behind).unwrap();
+    assert_eq!(fleet.state.health().repairs, 1);
+    fleet.run(Command::Mark(node, Condition::Full)).unwrap();
+    let health = fleet.state.health();
+    assert_eq!((health.short_groups, health.repairs), (1, 0));
+}
