@@ -16,6 +16,14 @@ use crate::folder::Holdings;
 /// So many fit in one request to control.
 const SPARES_AT_ONCE: usize = 10_000;
 
+/// The commands that name these groups' `spares`.
+pub(crate) fn tell_of_spares(
+    spares: &[(regraft_store::GroupId, regraft_store::GroupId)],
+) -> Vec<Command> {
+    let parts = spares.chunks(SPARES_AT_ONCE);
+    (parts.map(|it| Command::Earlier(Earlier::Spares(it.into())))).collect()
+}
+
 /// What a control with these `jobs` must hear of a `folder`, whose node has this `seat` of so many in the catalogue.
 pub(crate) fn testimony(
     folder: &Holdings,
@@ -78,9 +86,7 @@ pub(crate) fn adoptions(
     };
     let mut state = State::new(settings, ClusterEpoch(0));
     let spares = add_jobs(&mut state, &Vec::from_iter(logs), folders, absent)?;
-    let spares = spares.chunks(SPARES_AT_ONCE);
-    let mut commands =
-        Vec::from_iter(spares.map(|it| Command::Earlier(Earlier::Spares(it.into()))));
+    let mut commands = tell_of_spares(&spares);
     for id in late {
         let job = JobKey::imported(id);
         let Some(mut adoption) = state.adoption(job) else {

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
-use regraft_control::{Command, Earlier, FolderId, JobRegister, Profile, State};
+use regraft_control::{Circuit, Command, Earlier, Ending, FolderId, JobRegister, Profile, State};
 use regraft_node::{Cluster, Import, JobIds, NodeName};
 use regraft_runtime::sync::Mutex;
 use regraft_store::{ClusterTag, GroupId, Seat, Wire};
@@ -13,7 +13,8 @@ use regraft_store::{ClusterTag, GroupId, Seat, Wire};
 use crate::catalogue::{Job, Listing, unknown_entry};
 use crate::first_state::{Folders, first_state};
 use crate::folder::{Holdings, OldFolder};
-use crate::late::{adoptions, testimony};
+use crate::late::{adoptions, tell_of_spares, testimony};
+use crate::lineage::Lineage;
 
 /// See the module. It does nothing in a folder that no earlier release has used.
 pub struct Upgrade {
@@ -119,6 +120,15 @@ impl Import for Upgrade {
         let folders = decode(holdings.iter())?;
         let absent = |name: &str| self.absent(name);
         adoptions((late, jobs), &self.catalogue(), (&folders, removed), absent)
+    }
+
+    fn spares_in(&self, circuits: &[Circuit]) -> Vec<Command> {
+        let lineages = circuits.iter().filter_map(|it| match &it.ending {
+            Some(Ending::Imported(bytes)) => Lineage::decode(bytes).ok(),
+            _ => None,
+        });
+        let spares = lineages.flat_map(|it| it.spares);
+        tell_of_spares(&Vec::from_iter(spares.map(|it| (it.of, it.group))))
     }
 
     fn has_entries_of(&self, job: &str) -> bool {

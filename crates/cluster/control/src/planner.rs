@@ -189,7 +189,12 @@ impl Planner {
                 now_ms.saturating_sub(finished_ms) >= keep_ms.saturating_add(job.skipped_ms)
             })
         });
-        commands.extend(expired.map(|(&job, _)| Command::Delete(state.job_fence(job))));
+        for (&job, _) in expired {
+            let fence = state.job_fence(job);
+            commands.push(Command::Delete(fence));
+            // A user may have had it back, under the control that has lost it. That would have ended its `keep_ms`.
+            commands.extend(state.is_adopted(job).then_some(Command::Doubt(fence)));
+        }
         let overdue =
             (state.jobs().iter()).flat_map(|(&key, job)| state.overdue_groups(key, job, now_ms));
         commands.extend(overdue.map(Command::Lapse));

@@ -74,6 +74,11 @@ impl Service for JobService {
         Notes::from_iter(notes.iter().flat_map(|it| Note::from_bytes(it))).into_circuits()
     }
 
+    fn terms_in(&self, notes: &[Vec<u8>]) -> (Option<String>, Option<u64>) {
+        let notes = Notes::from_iter(notes.iter().flat_map(|it| Note::from_bytes(it)));
+        notes.terms.unwrap_or_default()
+    }
+
     fn activity(&self) -> Activity {
         Activity {
             hindrances: (self.owners.as_ref().map(Owners::hindrances)).unwrap_or_default(),

@@ -434,7 +434,7 @@ impl Upload {
             attachments,
         };
         if self.is_small {
-            writer.note(self.serves(run));
+            self.serves(run).for_each(|it| writer.note(it));
         }
         let files = writer.input(place as u32, &manifest);
         writer.save().await.map_err(explain)?;
@@ -468,21 +468,26 @@ impl Upload {
             attachments.insert(attachment::FROM.into(), writer.add(&from).await?.into());
         }
         if !(self.is_small && libraries.is_empty() && self.origin().is_none()) {
-            writer.note(self.serves(run));
+            self.serves(run).for_each(|it| writer.note(it));
             writer.save().await?;
         }
         Ok((group, attachments, libraries))
     }
 
-    /// What the group of a `run` is for.
-    fn serves(&self, run: usize) -> Note {
+    /// What the group of a `run` is for, and what a control that loses the job must be told again.
+    fn serves(&self, run: usize) -> impl Iterator<Item = Note> {
+        let terms = &self.batch.terms;
+        let keep_ms = (terms.keep).map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let terms = (terms.name.is_some() || keep_ms.is_some())
+            .then(|| Note::Terms(terms.name.clone(), keep_ms));
         let name = |it: usize| (it as u32, self.inputs[it].name.clone());
-        Note::Serves(Serves {
+        let serves = Note::Serves(Serves {
             job: self.id.clone(),
             key: self.key,
             circuits: self.inputs.len() as u32,
             names: self.runs[run].clone().map(name).collect(),
-        })
+        });
+        terms.into_iter().chain([serves])
     }
 
     /// No check needs these, so one copy serves the whole job.

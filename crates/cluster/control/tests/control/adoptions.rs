@@ -138,3 +138,13 @@ fn a_result_that_is_found_replaces_the_failure_of_a_circuit_whose_upload_was_los
         assert_eq!(ending(&fleet), found.circuits[0].ending);
     }
 }
+
+#[test]
+fn an_adopted_job_is_hidden_after_its_keep_and_is_never_purged_for_that() {
+    let (mut fleet, mut adoption, _) = forgotten();
+    adoption.submission.keep_ms = Some(30_000);
+    adopt(&mut fleet, &adoption).unwrap();
+    fleet.wait(40_000);
+    pass(&mut fleet, 2 * RETENTION_MS);
+    assert_eq!(fleet.state.health().set_aside, ["night"]);
+}

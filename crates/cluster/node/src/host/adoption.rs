@@ -223,11 +223,13 @@ impl Host {
         let notes = Vec::from_iter(notes);
         let copy = copies.into_iter().find(|it| !it.is_empty());
         let circuits = copy.unwrap_or_else(|| service.circuits_in(&notes));
-        let adoption = adoption(job, &finds, circuits)?;
+        let spares = self.spares_in(&circuits);
+        let mut adoption = adoption(job, &finds, circuits)?;
+        (adoption.submission.name, adoption.submission.keep_ms) = service.terms_in(&notes);
         let id = adoption.submission.id.clone();
         let refused =
             |cause: &_| tracing::debug!(job = %id, %cause, "control has not adopted a job");
-        for command in adoption.commands() {
+        for command in spares.into_iter().chain(adoption.commands()) {
             let outcome = client.control().propose(vec![command]).await.ok()?.pop()?;
             outcome.inspect_err(refused).ok()?;
         }

@@ -38,6 +38,11 @@ pub trait Service: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// The job's name and `keep_ms` by the same notes.
+    fn terms_in(&self, _notes: &[Vec<u8>]) -> (Option<String>, Option<u64>) {
+        (None, None)
+    }
+
     /// What the next heartbeat says of the workers.
     fn activity(&self) -> Activity {
         Activity::default()

@@ -118,8 +118,7 @@ fn a_job_that_control_has_lost_is_listed_again_and_can_be_deleted_and_had_back()
 }
 
 #[test]
-#[should_panic(expected = "the job has lost its terms")]
-fn known_issue_a_job_that_control_has_lost_comes_back_without_its_name_and_keep() {
+fn a_job_that_control_has_lost_comes_back_with_its_name_and_keep() {
     let cluster = Cluster::searching(5);
     expect_success(cluster.down());
     back_up(&cluster, "node0");

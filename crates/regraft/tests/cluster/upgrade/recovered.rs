@@ -95,3 +95,19 @@ fn folders_without_copies_of_the_circuits_are_recovered_from_the_earlier_release
     old.start();
     old.check_all();
 }
+
+#[test]
+fn a_spare_still_stands_for_its_group_after_a_recovery() {
+    let mut old = Old::unpack("spare-bfebd4b7");
+    let group = old.read("spared.group");
+    for node in old.names() {
+        let _some_have_none =
+            fs::remove_dir_all(old.cluster.path(&node).join("data/groups").join(&group));
+    }
+    old.start();
+    old.recover_without(&[], &[]);
+    eventually("the spare is named", || {
+        (old.status()["advice"].to_string()).contains("only spares are left")
+    });
+    old.start();
+}

@@ -9,7 +9,7 @@ use regraft_node::NodeName;
 use regraft_store::{BlobId, Wire};
 use serde::{Deserialize, Serialize};
 
-/// One note. All but the first are of the circuit at a place in the job's list. Notes are stored, so a
+/// One note. All but the first and [`Note::Terms`] are of the circuit at a place in the job's list. Notes are stored, so a
 /// new format gets a new variant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
@@ -42,6 +42,8 @@ pub enum Note {
     Split(u32, Split),
     /// An owner is about to commit a round.
     Draft(u32, Box<Draft>),
+    /// The job has this name, and is kept for so many milliseconds once it has finished.
+    Terms(Option<String>, Option<u64>),
 }
 
 impl Wire for Note {}
@@ -151,6 +153,8 @@ impl CircuitNotes {
 pub struct Notes {
     /// What control calls the job, and how many circuits that has.
     pub job: Option<(JobKey, u32)>,
+    /// The job's name and how long it is kept, if it was given either.
+    pub terms: Option<(Option<String>, Option<u64>)>,
     /// By their places.
     pub circuits: BTreeMap<u32, CircuitNotes>,
 }
@@ -172,6 +176,9 @@ impl Notes {
                 for (place, name) in serves.names {
                     keep_least(&mut self.at(place).name, name, String::clone);
                 }
+            }
+            Note::Terms(name, keep_ms) => {
+                keep_least(&mut self.terms, (name, keep_ms), Clone::clone)
             }
             Note::Working { .. } | Note::Gains(..) | Note::Draft(..) => {}
             // There are two of a number only if control has been restored.

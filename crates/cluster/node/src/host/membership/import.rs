@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use regraft_control::{Command, Earlier, JobKey, JobRegister, Profile, Refusal, State};
+use regraft_control::{Circuit, Command, Earlier, JobKey, JobRegister, Profile, Refusal, State};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_store::GroupId;
@@ -49,6 +49,9 @@ pub trait Import: Send + Sync + 'static {
         holdings: &BTreeMap<String, Vec<u8>>,
         removed: &BTreeSet<String>,
     ) -> Result<Vec<Command>, String>;
+
+    /// What tells a control that has lost these imported `circuits` of their groups' spares.
+    fn spares_in(&self, circuits: &[Circuit]) -> Vec<Command>;
 
     /// Whether the data folder still has something that the earlier release noted of the `job` with this ID.
     fn has_entries_of(&self, job: &str) -> bool;
@@ -96,6 +99,12 @@ impl Importing {
 }
 
 impl Host {
+    /// See [`Import::spares_in`].
+    pub(in crate::host) fn spares_in(&self, circuits: &[Circuit]) -> Vec<Command> {
+        let import = self.0.membership.importing.import.as_ref();
+        import.map_or_else(Vec::new, |it| it.spares_in(circuits))
+    }
+
     /// Does some `work` that may block, if the node has an import.
     pub(super) async fn with_import<T: Send + 'static>(
         &self,
