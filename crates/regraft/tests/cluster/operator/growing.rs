@@ -406,3 +406,25 @@ fn the_restored_founder_of_a_cluster_that_has_grown_catches_up() {
     saved.extend(group.save(&group.cancellations(2..3)));
     group.expect_contents(&["node0", "node1", "node2", "node3", "node4"], &saved);
 }
+
+#[test]
+fn a_restored_founder_that_knows_of_no_later_node_hears_them_knock() {
+    let cluster = Cluster::new(1);
+    let (data, backup) = (cluster.path("node0/data"), cluster.path("backup"));
+    expect_success(cluster.down());
+    copy(&data, &backup);
+    let founder = cluster.run("node0");
+    let _later = ["a", "b", "c", "d", "e"].map(|it| join(&cluster, it, &["--machine", it]));
+    eventually("all have joined", || states(&cluster) == ["ready"; 6]);
+    succeed(&mut cluster.command(&["cluster", "drain", "node0"]));
+
+    drop(founder);
+    std::fs::remove_dir_all(&data).unwrap();
+    copy(&backup, &data);
+    std::fs::remove_file(cluster.path("last-voters")).unwrap();
+    let _restored = cluster.run("node0");
+    eventually("it is in the cluster that has grown", || {
+        let states = states(&cluster);
+        states.len() == 6 && states.iter().all(|it| it != "down")
+    });
+}
