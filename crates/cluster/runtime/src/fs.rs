@@ -45,6 +45,13 @@ pub fn identity(path: &Path) -> io::Result<u128> {
     Ok(simulator::current().map_or(real, |_| 0))
 }
 
+/// Whether a file says that it was last written before it was made, as one does that `rsync -a` or `cp -a` has put
+/// back. It is false in a simulation, and where the file system does not tell.
+pub fn is_put_back(path: &Path) -> bool {
+    let times = fs::metadata(path).and_then(|it| Ok((it.modified()?, it.created()?)));
+    simulator::current().is_none() && times.is_ok_and(|(written, made)| written < made)
+}
+
 /// Whether two [identities](identity) differ at most in their time, as after `chown`.
 pub fn is_same_inode(one: u128, other: u128) -> bool {
     one >> 64 == other >> 64

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use regraft_control::{FolderId, Holding};
 use regraft_controller::{Orders, Position};
-use regraft_runtime::fs::{identity, is_same_inode};
+use regraft_runtime::fs::{identity, is_put_back, is_same_inode};
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
@@ -28,6 +28,8 @@ use crate::network::Network;
 use crate::{Address, Host, NodeName};
 
 const TITLE: &[u8] = b"regraft member 1\n";
+/// The identity of no file.
+const ELSEWHERE: u128 = 0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Record {
@@ -93,7 +95,7 @@ pub(crate) fn keeping_home<T>(
     let (owner, path) = (data.join(OWNER_FILE), data.join(MEMBER_FILE));
     let (before, outcome) = (identity(&owner)?, rewrite()?);
     let record = std::fs::read(&path).ok().and_then(|it| Record::decode(&it));
-    if let Some(record) = record.filter(|it| it.home == Some(before)) {
+    if let Some(record) = record.filter(|it| it.home == Some(before) && !is_put_back(&path)) {
         let home = Some(identity(&owner)?);
         let _or_it_passes_for_a_copy = write_private(&path, &Record { home, ..record }.encode());
     }
@@ -202,6 +204,10 @@ impl Keeper {
             (found.clone()).unwrap_or_else(|| Record::new(folder::read(data))),
             BlobId::of(&keys.secret),
         );
+        // A restore that writes only what differs leaves `owner` alone. This file is new after each start.
+        if is_put_back(&path) {
+            record.home = record.home.and(Some(ELSEWHERE));
+        }
         if record.keys.last() != Some(&key) {
             if record.keys.contains(&key) {
                 return Err(io::Error::other(format!(
