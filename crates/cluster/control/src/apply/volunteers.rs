@@ -5,12 +5,14 @@
 //! says that it has a log, and control takes one such for the survivor of a successor. Every other holder, current
 //! or former, is then unheard until its log is merged.
 //!
-//! A replica that has only restarted counts as serving. It takes the same way if the peers that it lacks are down.
+//! A replica that has only restarted counts as serving. It takes the same way if the peers that it lacks are down,
+//! or have dropped their copies.
 
 use regraft_store::{GroupId, SAVED_COPIES, Seat};
 
 use super::Checked;
 use crate::command::Refusal;
+use crate::ids::NodeId;
 use crate::state::State;
 
 impl State {
@@ -23,7 +25,8 @@ impl State {
         is_stale: bool,
     ) -> Checked {
         let group = self.group(id)?;
-        let down = Vec::from_iter(group.nodes().filter(|it| !self.nodes()[it].is_up()));
+        let is_silent = |&it: &NodeId| !self.nodes()[&it].is_up() || self.has_dropped(it, id);
+        let down = Vec::from_iter(group.nodes().filter(is_silent));
         let is_in_vain = match is_stale {
             true => !down.is_empty() && down.iter().all(|&it| self.is_written_off(it)),
             false => down.len() > usize::from(group.seats.len() > SAVED_COPIES),
