@@ -196,6 +196,29 @@ fn a_short_disk_keeps_its_copy_unless_three_others_are_whole_and_the_job_is_unwa
 }
 
 #[test]
+fn a_restarted_holder_that_waits_beside_two_dropped_copies_counts_as_behind() {
+    let (mut fleet, job, group) = finished(5, None);
+    delete(&mut fleet, job);
+    let nodes = fleet.nodes_of(group);
+    for (short, succeeds) in [(nodes[3], false), (nodes[4], true)] {
+        (fleet.run(Command::Short(job.into(), short, MIB))).unwrap();
+        fleet.wait(10_000);
+        let wait = Command::Wait {
+            group,
+            seat: regraft_store::Seat(0),
+            generation: 0,
+            order: (1, 1 << 40),
+            is_stale: false,
+        };
+        fleet.run(wait).unwrap();
+        let is_behind = fleet.state.groups()[&group].seats[0]
+            .behind_since_ms
+            .is_some();
+        assert_eq!(is_behind, succeeds);
+    }
+}
+
+#[test]
 fn a_dropped_copy_goes_to_a_machine_with_room_and_not_back() {
     let (mut fleet, job, group) = finished(6, None);
     delete(&mut fleet, job);

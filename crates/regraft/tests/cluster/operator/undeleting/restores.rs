@@ -1,5 +1,7 @@
 //! Restores between one deletion of a job and the next step.
 
+use std::process::Command;
+
 use super::*;
 use crate::operator::copy;
 use crate::operator::forks::is_set_aside;
@@ -43,6 +45,30 @@ fn expect_listed_or_named(cluster: &Cluster, group: &Group, saved: &[Value]) {
 
 #[test]
 fn a_whole_restore_names_and_keeps_a_job_that_was_undeleted_after_the_backup() {
+    restore_all_after_an_undeletion(put_back);
+}
+
+/// As `rsync -a --delete` does.
+#[test]
+fn so_does_one_that_leaves_the_unchanged_file_owner_alone() {
+    restore_all_after_an_undeletion(|cluster, node| {
+        let (data, backup) = ["data", "backup"]
+            .map(|it| cluster.path(node).join(it))
+            .into();
+        let others = |folder: &std::path::Path| {
+            let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
+            Vec::from_iter(
+                entries
+                    .filter(|it| it.file_name() != "owner")
+                    .map(|it| it.path()),
+            )
+        };
+        succeed(Command::new("rm").arg("-r").args(others(&data)));
+        succeed(Command::new("cp").arg("-a").args(others(&backup)).arg(data));
+    });
+}
+
+fn restore_all_after_an_undeletion(put_back: fn(&Cluster, &str)) {
     let (cluster, nodes) = (Cluster::new(3), ["node0", "node1", "node2"]);
     let group = cluster.create_pairs(2);
     let (job, saved) = (group.field("job"), group.save(&group.cancellations(0..2)));
