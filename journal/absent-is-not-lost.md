@@ -15,7 +15,7 @@ Only the chosen design was built. The others were weighed by reading, and have n
 | A replaced data folder is a forfeit | A folder that has only lost its name still has its logs. So the node says which groups it has no log of. |
 | A down node that is drained counts as given up | A drain is no consent to a loss. `cluster remove` and `cluster recover` say so with `GiveUp`. |
 
-**A seat that moves beside restarted peers.** A restarted replica may have gone back, so the old holder may alone have a diff. To list it as unheard in every such case is the strict rule. But then a blackout that one machine misses would postpone a night's circuits until an operator came. So the strict rule holds for stored groups, and for regions unless all their other holders have restarted. That last case is open.
+**A seat that moves beside restarted peers.** A restarted replica may have gone back, so the old holder may alone have a diff. To list it as unheard in every such case is the strict rule. But then a blackout that one machine misses would postpone a night's circuits until an operator came. So the strict rule at first left out regions whose other holders had all restarted. It [now holds for those too](bugs/blackout-made-a-group-whole.md), at that price.
 
 **Wrong guesses.**
 

@@ -8,7 +8,7 @@
 
 **Not tried further.** Retiring the groups would have been shorter, but one that never got its root would make `status` report a lost job.
 
-**Left.** The lost round is not committed again. Its diffs can be read, but the circuit is searched anew from what control still knows. With no worker left, five of six runs of the tester's script ended final at the input's count, below the best that had been shown: `known_issue_a_round_that_a_recovery_has_lost_is_left_out_of_the_result`.
+**Then.** The diffs were kept, but [did not count](lost-round-did-not-count.md) until the lost round was committed again.
 
 **Cost.** See [the rule](../only-a-request-destroys.md).
 

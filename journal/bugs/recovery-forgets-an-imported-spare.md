@@ -4,8 +4,10 @@
 
 **Symptom.** Only the spare was left of a group of 0.3.0, and `status --wait` passed. After `cluster recover` with no log of control, it failed for good.
 
-**Cause.** It seems that only control's log knew that the spare stands for the group.
+**Cause.** Only the import told control which spare stands for which group, and a recovery does not repeat that.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** Each circuit's ending names its spares. The node that has the job adopted tells control of them.
 
-**Test.** None.
+**Cost.** None.
+
+**Test.** `a_spare_still_stands_for_its_group_after_a_recovery`.

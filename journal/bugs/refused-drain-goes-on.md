@@ -6,6 +6,8 @@
 
 **Cause.** The command gives up without taking its drain back, and control takes one back only after `--repair-after`.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** A command that has begun a drain takes it back before it refuses. The clients' key may now ask for that.
 
-**Test.** `test_known_issue_a_refused_drain_goes_on`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_refused_drain_is_taken_back`.

@@ -6,6 +6,8 @@
 
 **Cause.** A removed node keeps its seat if no other machine can take it. The restarted holders count as serving, so no successor is planned.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** The seat stays, for the next machine. But a restarted replica [says that it waits](restart-beside-two-dead-hangs-a-job.md), and if all the holders that it lacks are removed or given up, its group gets a successor. No group awaits a removed node, where that held only for those of running jobs.
 
-**Test.** `test_known_issue_removed_nodes_are_awaited_after_a_restart`, which is expected to fail.
+**Cost.** On such a cluster a group is silent or stale for about 25 s after each restart of several nodes.
+
+**Tests.** `the_holders_that_are_left_catch_up_after_a_restart_without_those_that_were_removed` and `test_removed_nodes_are_not_awaited_after_a_restart`.

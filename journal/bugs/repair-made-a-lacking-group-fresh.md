@@ -4,7 +4,7 @@
 
 **Cause.** Control counted a restarted replica as caught up, so it moved the seat as if three others had everything.
 
-**Fix.** After a start, control waits for a replica's word on each searched group. If fewer than three have given it when a seat moves, the old holder is unheard. A region whose other holders have all restarted is [left out](../absent-is-not-lost.md), and so are files and retired groups.
+**Fix.** After a start, control waits for a replica's word on each searched group. If fewer than three have given it when a seat moves, the old holder is unheard. Files and retired groups are left out, and so [at first](blackout-made-a-group-whole.md) was a region whose other holders had all restarted.
 
 **Cost.** One report for each searched group after a start. After a blackout, a stored group with a missing holder is stale until that is back or removed.
 

@@ -8,6 +8,8 @@
 
 **Cost.** One more call in the protocol. A start of three or four voters takes up to a second longer for each look if a listed machine is silent. A restore of such a cluster waits for listed nodes that are dead or were never started, and `status` names them.
 
-**Still open.** A restored node goes on alone if nothing within its reach names a later member: the others joined by `--address`, and no command has left `last-voters` on its machine. So does a snapshot of a volume, which shows no sign of being a copy, if all later members are out of reach at its start.
+**A second fix.** A restored node still went on alone if nothing on its machine named a later member. The later voters did knock on it, but it had passed the gate before the first knock. Now under five voters of which none has an intact disk listen for two seconds, and the leader knocks on each of the first four storing members that has no vote. That adds two seconds to such a cluster's start after a blackout.
 
-**Tests.** `growth` in the consensus crate's faults, and `the_restored_founder_of_a_cluster_that_has_grown_catches_up`.
+**Still open.** Such a node goes on alone if no later member can reach it at its start. Its disk is then that of a cluster that never grew, and to wait for an operator would stop every restore of a small cluster. It is not stopped when it meets the others later, since a cluster that was rightly recovered looks the same beside the voters that it gave up.
+
+**Tests.** `growth` in the consensus crate's faults, `the_restored_founder_of_a_cluster_that_has_grown_catches_up` and `a_restored_founder_that_knows_of_no_later_node_hears_them_knock`.
