@@ -136,10 +136,17 @@ impl Node {
             missing,
             ..Status::default()
         };
+        // A leader that has moved must be found before the log can have its new address.
+        let heard = leader.and_then(|id| match id == self.id() {
+            true => Some(self.config.me.clone()),
+            false => self.state.lock().callers.get(&id).cloned(),
+        });
         self.storage.read(|log| {
             status.term = log.vote.epoch.term.number;
             if let Some(members) = log.membership().map(|it| &it.members) {
-                status.leader = leader.and_then(|id| members.peer(id));
+                status.leader = leader
+                    .and_then(|id| members.peer(id))
+                    .map(|it| heard.unwrap_or(it));
                 (status.voters, status.learners) =
                     members.peers().partition(|it| members.is_voter(it.id));
             }
