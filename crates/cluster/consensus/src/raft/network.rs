@@ -78,6 +78,10 @@ impl Link {
         let mut reply = send(!vote.is_elected).await?;
         if reply == Reply::Introduce {
             reply = send(true).await?;
+            // The last part that it has fetched at the gate has yet to count.
+            if matches!(reply, Reply::Raft { .. }) {
+                self.note_copied(u64::MAX);
+            }
         }
         if let Reply::Copying(parts) = reply {
             self.note_copied(parts);
