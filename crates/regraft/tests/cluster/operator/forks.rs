@@ -517,6 +517,12 @@ fn miss_a_whole_restore(back_up_as: fn(&Cluster, &str)) {
         restore(&cluster, node, (&cluster, "monday"));
         cluster.run(node)
     }));
+    eventually("they wait for the sixth", || {
+        let status = cluster.command(&["status", "--json"]).output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap_or_default();
+        status["control"]["missing_voters"] == serde_json::json!(["node5"])
+    });
+    succeed(&mut cluster.command(&["cluster", "recover"]));
     succeed(&mut cluster.command(&["jobs", "--timeout=1m"]));
     assert!(strings(&cluster.status()["control"]["voters"]).len() >= 5);
     let saved = kept.save(&kept.cancellations(0..2));
