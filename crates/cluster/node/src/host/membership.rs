@@ -66,6 +66,8 @@ pub(super) struct Membership {
     may_take_log: AtomicBool,
     /// The nodes that have said that they were refused, each with how often it had joined by then.
     refused: Mutex<BTreeMap<crate::NodeName, Option<u64>>>,
+    /// Whether it [has led a restore](Host::has_led_a_restore).
+    has_led_a_restore: AtomicBool,
     is_full: AtomicBool,
     /// As in its last orders.
     shortages: Mutex<BTreeMap<regraft_control::JobKey, u64>>,
@@ -85,6 +87,7 @@ impl Membership {
             obstacle: Mutex::new(Some(heartbeats::NO_LEADER.into())),
             may_take_log: AtomicBool::new(false),
             refused: Mutex::default(),
+            has_led_a_restore: AtomicBool::new(false),
             is_full: AtomicBool::new(false),
             shortages: Mutex::default(),
             wants_whole_orders: Notify::new(),

@@ -166,6 +166,34 @@ fn copies_that_were_made_one_at_a_time_restore_a_whole_cluster() {
 }
 
 #[test]
+fn a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_logs() {
+    let cluster = Cluster::new(8);
+    let group = cluster.create_pairs(1);
+    let saved = group.save(&group.cancellations(0..1));
+    let other = cluster.create_pairs(2);
+    expect_success(wait(&cluster, "2m"));
+    let status = cluster.status();
+    let nodes = Vec::from_iter((0..8).map(|it| format!("node{it}")));
+    let votes = |it: &&String| strings(&status["control"]["voters"]).contains(&it.as_str());
+    let last = nodes.iter().find(|it| !votes(it)).unwrap();
+    expect_success(cluster.down());
+    (nodes.iter().filter(votes)).for_each(|it| back_up(&cluster, it));
+    cluster.up(8);
+    succeed(&mut cluster.command(&["cluster", "delete", other.field("job")]));
+    // So it has followed that.
+    cluster.kill(last);
+    cluster.up(8);
+    expect_success(wait(&cluster, "2m"));
+    expect_success(cluster.down());
+    back_up(&cluster, last);
+
+    nodes.iter().for_each(|node| restore(&cluster, node));
+    cluster.up(8);
+    expect_success(wait(&cluster, "2m"));
+    group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
 fn a_data_folder_that_is_moved_from_under_its_node_is_not_made_anew() {
     let cluster = Cluster::new(5);
     let group = cluster.create_pairs(1);

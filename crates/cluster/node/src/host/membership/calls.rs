@@ -41,6 +41,8 @@ pub(crate) enum Ask {
     Find(JobKey),
     /// This node exits, since its folder is from another history. Answered by [`Told::Done`].
     Refused(NodeName),
+    /// Has it led control from a restored log, with no node that had run on? Answered by [`Told::Holds`].
+    Restored,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,6 +92,7 @@ impl Ask {
             | Self::Holds(_)
             | Self::Find(_)
             | Self::Refused(_)
+            | Self::Restored
             | Self::Holdings(_)
             | Self::BeginLog(..)
             | Self::Knock(_) => false,
@@ -153,6 +156,7 @@ impl Host {
                     &controller,
                     position,
                 ))),
+                Ask::Restored => Ok(Told::Holds(Some(self.has_led_a_restore()))),
                 Ask::Find(job) => {
                     let copy = self.copy_of(job).await.unwrap_or_default();
                     Ok(Told::Found(self.find(job).await, copy))

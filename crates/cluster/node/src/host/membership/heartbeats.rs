@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use regraft_consensus::Role;
 use regraft_control::Refusal;
 use regraft_controller::{Error, Member, Orders, Position, Recency};
 use regraft_runtime::task::spawn_blocking;
@@ -133,9 +132,7 @@ impl Host {
             // While one leader lasts, no other history can have come in between.
             return Ok(orders.is_whole && self.retain_unseen_purges(jobs).await?);
         }
-        // A copy leads before its first orders only if no node has run on, as after a whole restore.
-        let leads = (self.controller()).is_some_and(|it| it.status().borrow().role == Role::Leader);
-        if leads && keeper.is_copy() && self.doubt_all_deletions(jobs).await? {
+        if self.has_led_a_restore() && keeper.is_copy() && self.doubt_all_deletions(jobs).await? {
             return Ok(true);
         }
         let groups = self.with_import(|it| it.groups()).await.unwrap_or_default();

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use regraft_consensus::Role;
+use regraft_control::Command;
 use regraft_controller::{Controller, Error, Position, split_contact};
 use regraft_runtime::time::Instant;
 use regraft_store::quorum;
@@ -66,11 +67,49 @@ impl Host {
         };
         tokio::select! {
             biased;
-            verdict = controller.recognise(self.position()) => verdict?,
+            verdict = self.ask_leader(&controller) => verdict?,
             verdict = without_control => verdict?,
         }
         self.0.membership.may_take_log.store(true, Relaxed);
         Ok(())
+    }
+
+    /// Copies are made one at a time, so that of a node with no vote may have followed decisions which no restored
+    /// log has. Control has then lost those as by a recovery, and takes the folder after one.
+    async fn ask_leader(&self, controller: &Controller) -> Result<(), Error> {
+        let verdict = controller.recognise(self.position()).await;
+        if let (Err(Error::Foreign), Some((version, _))) = (&verdict, self.position())
+            && self.is_copy()
+            && controller.committed().is_none()
+            && self.is_cluster_restored().await
+        {
+            let recovery = Command::Recover(version.recoveries.saturating_add(1));
+            self.client().control().propose(vec![recovery]).await?;
+            return controller.recognise(self.position()).await;
+        }
+        verdict
+    }
+
+    /// Whether some voter [has led a restore](Host::has_led_a_restore).
+    async fn is_cluster_restored(&self) -> bool {
+        let (client, contacts) = (self.client(), self.client().control().learnt());
+        let ask = async |contact: &String| {
+            let (name, address) = split_contact(contact);
+            client.learn_address(name, address);
+            client
+                .ask_member(&name.parse().ok()?, Ask::Restored)
+                .await
+                .ok()
+        };
+        let answers = join_all(Vec::from_iter(contacts.iter().map(ask))).await;
+        (answers.iter()).any(|it| matches!(it, Some(Told::Holds(Some(true)))))
+    }
+
+    /// A copy leads before its first orders only if no node has run on, as after a whole restore.
+    pub(super) fn has_led_a_restore(&self) -> bool {
+        let leads = (self.controller()).is_some_and(|it| it.status().borrow().role == Role::Leader);
+        let does_now = leads && self.is_copy();
+        (self.0.membership.has_led_a_restore).fetch_or(does_now, Relaxed) || does_now
     }
 
     /// Whether the log must not be copied into this folder yet. The gate cannot tell that one without a log is

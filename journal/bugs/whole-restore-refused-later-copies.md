@@ -1,0 +1,15 @@
+# A whole restore refused the copies of nodes with no vote
+
+**Found by** a model tester of the operator's tools, with no fault. Each node was stopped, copied and started in turn while a job ran, and all were then restored. Five of 14 nodes exited as from another history, and none of five earlier diffs could be read.
+
+**Cause.** A node with no vote that was copied after the last voter had followed decisions that no restored log had.
+
+**Fix.** A copy with no log that is refused asks the voters whether one has led from a restored log. If so, it has control count a recovery, as `cluster recover --readmit` does. That raises all generations, and control then takes the folder.
+
+**Not chosen.** A recovery after every whole restore would also take the folders that the restore has left behind.
+
+**Left.** The voters forget the restore when they restart, so a node that comes later still needs `--readmit`. Until then a copy from another history with the same keys, and with no log, is taken too. Its deletions are doubted.
+
+**Cost.** One more call in the protocol.
+
+**Test.** `a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_logs`.
