@@ -16,6 +16,6 @@ Only the chosen design was built. The others were weighed by reading.
 | Mark the result `incomplete` | The diffs would still not count. |
 | Wait for the draft however long it takes | The rush of a night's uploads, or a group of files with no majority, would keep workers from every circuit in it. |
 
-**Cost.** One small save before each round, which is one round trip. It holds the round up for a second at most, and then goes on beside it. An owner after a recovery reads the notes from a majority before it begins. In four runs of the tester's script, no result was worse than the best that had been shown.
+**Cost.** One small save before each round, which is one round trip. It holds the round up for a second at most, and then goes on beside it. An owner after a recovery reads the notes from a majority before it begins. In three runs of the tester's script, no result was worse than the best that had been shown.
 
 **What is left.** The files may take no save from before the commit until the owner's death, and a recovery may then lose that round. A round that 0.4.0 has committed has no draft. A whole restore goes back to its backup, and reinstates nothing.

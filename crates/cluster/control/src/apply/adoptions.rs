@@ -130,7 +130,12 @@ impl State {
         // A control that had lost a circuit's upload has failed it unseen.
         let is_refuted = |old: &Circuit, new: &Circuit| {
             let is_unsent = old.input.is_none() && matches!(old.ending, Some(Ending::Failed(_)));
-            !is_v1 && is_unsent && matches!(new.ending, Some(Ending::Final(..) | Ending::Stale(..)))
+            let was_sent = match new.ending {
+                Some(Ending::Final(..) | Ending::Stale(..)) => true,
+                Some(Ending::Forgotten) => new.input.is_some(),
+                _ => false,
+            };
+            !is_v1 && is_unsent && was_sent
         };
         for (place, new) in found {
             let gives_way = |old: &&mut Circuit| worth(old) < worth(&new) || is_refuted(old, &new);

@@ -148,3 +148,16 @@ fn an_adopted_job_is_hidden_after_its_keep_and_is_never_purged_for_that() {
     pass(&mut fleet, 2 * RETENTION_MS);
     assert_eq!(fleet.state.health().set_aside, ["night"]);
 }
+
+#[test]
+fn so_does_an_input_that_is_found_with_no_result() {
+    let (mut fleet, mut found, _) = forgotten();
+    let mut unsent = found.clone();
+    unsent.circuits[0].input = None;
+    unsent.circuits[0].ending = Some(Ending::Failed("it was not uploaded in time".into()));
+    adopt(&mut fleet, &unsent).unwrap();
+    found.circuits[0].ending = Some(Ending::Forgotten);
+    adopt(&mut fleet, &found).unwrap();
+    let summary = fleet.state.summary(found.job, 0).unwrap();
+    assert_eq!((summary.failed, summary.stale), (0, 1));
+}
