@@ -7,7 +7,7 @@
 //! 3. Any other pledges itself to one candidate at a time.
 //! 4. With the pledges of all, the candidate has each store who is to vote. After a wait two thirds will do,
 //!    if all of them have the keys' founding token, which is gone once a cluster has been founded, and if
-//!    no machine [remembers](founding_mark) one.
+//!    no machine [remembers](Host::founding_mark) one.
 //! 5. The first voter writes the first state. The cluster exists once that log has had a leader.
 //!
 //! An attempt that is cut short after 4 may have left a log on a silent node. So the next needs the pledges of
@@ -31,7 +31,7 @@ use regraft_runtime::random::{random, random_range};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
-use regraft_store::{GroupId, SAVED_COPIES};
+use regraft_store::{BlobId, GroupId, SAVED_COPIES};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -39,7 +39,7 @@ use super::calls::failure;
 use super::heartbeats::NO_LEADER;
 use super::{Ask, Told};
 use crate::network::{Line, Network};
-use crate::{Cluster, Error, Host, NodeName};
+use crate::{Error, Host, NodeName};
 
 /// How long the first listed node listens for a knock before it stands. A link redials twice a second.
 const FIRST_WAIT: Duration = Duration::from_millis(1_500);
@@ -375,13 +375,16 @@ pub(super) async fn begin_log(
     Ok(())
 }
 
-/// A file in the machine's memory, which says that `node` has seen the cluster. It outlives a wipe, and needs no keys
-/// that can be written.
-fn founding_mark(cluster: &Cluster, node: &NodeName) -> Option<PathBuf> {
-    Some(super::voter::mark_of(cluster, node)?.with_extension("founded"))
-}
-
 impl Host {
+    /// A file in the machine's memory, which says that this node has seen the cluster from the place of its data folder.
+    /// It outlives a wipe, and needs no keys that can be written.
+    fn founding_mark(&self) -> Option<PathBuf> {
+        let folder = std::path::absolute(self.0.data.as_ref()?.path()).ok()?;
+        let place = u128::from_le_bytes(BlobId::of(folder.as_os_str().as_encoded_bytes()).0) as u64;
+        let voters = super::voter::mark_of(&self.network()?.cluster(), self.name())?;
+        Some(voters.with_extension(format!("{place:x}.founded")))
+    }
+
     fn knows_of_cluster(&self, controller: &Controller) -> bool {
         let position = self
             .0
@@ -447,8 +450,7 @@ impl Host {
             is_earlier: self.awaits_import(),
             has_token: (self.network()).is_some_and(|it| it.cluster().has_founding_token()),
             mark: (self.network()).and_then(|it| {
-                let remembers =
-                    founding_mark(&it.cluster(), self.name()).is_some_and(|it| it.exists());
+                let remembers = self.founding_mark().is_some_and(|it| it.exists());
                 (it.cluster().marked_voters()).or(remembers.then(Founders::new))
             }),
             unlisted: (self.network())
@@ -523,8 +525,8 @@ impl Host {
         while !self.knows_of_cluster(&*self.started_controller().await) {
             sleep(ASKING_GAP).await;
         }
-        let (mut marked, cluster, name) = (None, network.cluster(), self.name().clone());
-        let remember = move || founding_mark(&cluster, &name).map(std::fs::File::create);
+        let (mut marked, host) = (None, self.clone());
+        let remember = move || host.founding_mark().map(std::fs::File::create);
         let _or_only_the_keys_tell = spawn_blocking(remember).await;
         loop {
             let contacts = network.control.learnt();
