@@ -6,10 +6,12 @@
 
 **Fix.** A copy with no log that is refused asks the voters whether one has led from a restored log. If so, it has control count a recovery, as `cluster recover --readmit` does. That raises all generations, and control then takes the folder.
 
+Workers were refused likewise, and `status` did not miss them. A node that stores nothing and holds no replica now forgets at each start which history it has followed.
+
 **Not chosen.** A recovery after every whole restore would also take the folders that the restore has left behind.
 
 **Left.** The voters forget the restore when they restart, so a node that comes later still needs `--readmit`. Until then a copy from another history with the same keys, and with no log, is taken too. Its deletions are doubted.
 
 **Cost.** One more call in the protocol.
 
-**Test.** `a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_logs`.
+**Tests.** `a_worker_joins_a_restored_cluster_from_the_folder_that_it_has` and `a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_logs`.

@@ -36,7 +36,7 @@ pub(super) const FOLDER_FILE: &str = "folder";
 pub(super) const CONTROL_FOLDER: &str = "control";
 /// An operator's list of jobs that the next start is to undelete.
 const UNDELETE_FILE: &str = "undelete";
-const GROUPS_FOLDER: &str = "groups";
+pub(super) const GROUPS_FOLDER: &str = "groups";
 const LIBRARIES_FOLDER: &str = "libraries";
 
 const LOG_FILE: &str = "log";

@@ -1,6 +1,6 @@
 //! Backing up data folders, and starting from the copies.
 
-use super::{copy, expect_failure, expect_success, items, wait};
+use super::{copy, expect_failure, expect_success, items, join, states, wait};
 use crate::harness::{Cluster, eventually, strings, succeed};
 use crate::jobs::submitted::{Submitted, generate};
 
@@ -191,6 +191,25 @@ fn a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_
     cluster.up(8);
     expect_success(wait(&cluster, "2m"));
     group.expect_contents(&group.replicas(), &saved);
+}
+
+#[test]
+fn a_worker_joins_a_restored_cluster_from_the_folder_that_it_has() {
+    let cluster = Cluster::new(3);
+    let group = cluster.create_pairs(1);
+    expect_success(cluster.down());
+    NODES[..3].iter().for_each(|it| back_up(&cluster, it));
+    cluster.up(3);
+    succeed(&mut cluster.command(&["cluster", "delete", group.field("job")]));
+    let work = || {
+        let _worker = join(&cluster, "worker", &["--no-store"]);
+        eventually("it has joined", || states(&cluster) == ["ready"; 4]);
+    };
+    work();
+    expect_success(cluster.down());
+    NODES[..3].iter().for_each(|it| restore(&cluster, it));
+    cluster.up(3);
+    work();
 }
 
 #[test]

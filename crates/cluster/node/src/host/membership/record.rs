@@ -235,6 +235,11 @@ impl Keeper {
         self.current.lock().0.followed.map(|it| it.0)
     }
 
+    /// For a folder that holds no replica and is to get none. It fits any history of its cluster.
+    pub fn forget_history(&self) {
+        self.current.lock().0.followed = None;
+    }
+
     /// See [`regraft_consensus::Config::is_copy`].
     pub fn is_copy(&self) -> bool {
         let home = *self.home.lock();
