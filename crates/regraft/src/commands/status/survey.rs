@@ -173,6 +173,10 @@ impl Survey {
         });
         let left = Vec::from_iter(left.map(|it| it.0));
         self.left_to_spares = Vec::from_iter(left.iter().filter_map(|it| self.groups.remove(it)));
+        // An adoption doubts such a group for good. Any other that is doubted has advice of its own.
+        for samples in self.nodes.iter_mut().flat_map(|it| &mut it.samples) {
+            samples.after.doubtful.take_if(|it| left.contains(it));
+        }
     }
 
     async fn find_unknown_jobs(&mut self, client: &Client) {
