@@ -16,7 +16,7 @@ use super::Types;
 use crate::message::{Answer, Call, RaftRequest, Reply, Request};
 use crate::node::Node;
 use crate::protocol::{LogId, NodeId, Tally, Verdict, Vote};
-use crate::storage::Snapshot;
+use crate::storage::{CHUNK_BYTES, Entry, Payload, Snapshot};
 
 #[derive(Clone)]
 pub struct Network {
@@ -162,12 +162,25 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let call = Call::Append {
-            previous: request.prev_log_id.map(Into::into),
-            entries: request.entries.into_iter().map(Into::into).collect(),
-            committed: request.leader_commit.map(Into::into),
+        let entries = Vec::<Entry>::from_iter(request.entries.into_iter().map(Into::into));
+        let (vote, committed) = (request.vote.into(), request.leader_commit.map(Into::into));
+        let append = |previous, entries| Call::Append {
+            previous,
+            entries,
+            committed,
         };
-        Ok(match self.call(request.vote.into(), call).await {
+        // A member may be at the gate, or have fetched these there. On a slow link nothing else would reach it for long.
+        let is_large =
+            |it: &Entry| matches!(&it.payload, Payload::Command(it) if it.len() > CHUNK_BYTES);
+        if entries.iter().any(is_large) {
+            let last = entries.last().map(|it| it.id);
+            let answer = self.call(vote, append(last, Vec::new())).await;
+            if let Answer::Appended(_) = answer.ok_or_else(unanswered)? {
+                return Ok(Ok(last.map(Into::into)));
+            }
+        }
+        let call = append(request.prev_log_id.map(Into::into), entries);
+        Ok(match self.call(vote, call).await {
             Some(Answer::Appended(last)) => Ok(last.map(Into::into)),
             Some(Answer::HigherVote(vote)) => Err(AppendError::HigherVote(vote.into())),
             Some(Answer::Conflict(lacked, held)) => Err(AppendError::Conflict {
