@@ -27,8 +27,9 @@ impl State {
         let group = self.group(id)?;
         let is_silent = |&it: &NodeId| !self.nodes()[&it].is_up() || self.has_dropped(it, id);
         let down = Vec::from_iter(group.nodes().filter(is_silent));
+        let is_gone = |&it: &NodeId| self.is_written_off(it) || self.has_dropped(it, id);
         let is_in_vain = match is_stale {
-            true => !down.is_empty() && down.iter().all(|&it| self.is_written_off(it)),
+            true => !down.is_empty() && down.iter().all(is_gone),
             false => down.len() > usize::from(group.seats.len() > SAVED_COPIES),
         };
         match is_in_vain {

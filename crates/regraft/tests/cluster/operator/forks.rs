@@ -238,6 +238,9 @@ fn so_is_that_of_a_node_that_has_never_voted_until_it_is_readmitted() {
                 .all(Vec::is_empty)
         };
         let node = nodes.iter().find(has_no_log).unwrap();
+        // Until the restored voters start again, it passes for the last copy of a backup that was made in turn.
+        expect_success(cluster.down());
+        up(cluster);
         expect_refusal(
             cluster,
             std::slice::from_ref(node),
