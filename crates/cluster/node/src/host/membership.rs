@@ -118,8 +118,8 @@ impl Membership {
     /// For a node with the data folder `data`. It writes nothing there.
     pub fn stored(startup: Startup, data: &std::path::Path, keys: &Keys) -> io::Result<Self> {
         let (keeper, member) = (Keeper::read(data, keys)?, &startup.member);
-        let groups = std::fs::read_dir(data.join(super::data::GROUPS_FOLDER));
-        if !member.store && groups.is_ok_and(|mut it| it.next().is_none()) {
+        let groups = regraft_runtime::fs::read_dir(&data.join(super::data::GROUPS_FOLDER));
+        if !member.store && groups.is_ok_and(|it| it.is_empty()) {
             keeper.forget_history();
         }
         let profile = Profile {
