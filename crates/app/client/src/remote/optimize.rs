@@ -22,6 +22,7 @@ use regraft_runtime::time::Instant;
 use tokio::time::sleep;
 
 use super::collector::Collector;
+use super::control::explained;
 use super::follow::Following;
 use super::inquest::Inquest;
 use super::submit::{Batch, JobTerms, Upload};
@@ -121,6 +122,11 @@ pub async fn optimize(
     let mut upload = deadline
         .within(Task::SmallWait, "the job began", begin)
         .await
+        // It has waited for nothing but the cluster.
+        .map_err(|it| match deadline.cause(Task::SmallWait) {
+            Some(_) if !standing.interrupted.load(Relaxed) => explained(Error::NoLeader, ""),
+            _ => it,
+        })
         .map_err(|it| blame::for_greeting(client, it, (left, time)))?;
     standing.expect(upload.inputs.len());
     let submitted_s = standing.elapsed().as_secs_f64();

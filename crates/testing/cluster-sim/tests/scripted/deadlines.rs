@@ -286,3 +286,30 @@ fn a_cut_circuit_has_its_gain_though_most_nodes_fall_silent_in_the_last_seconds(
         lose_most_nodes(at_s, false);
     }
 }
+
+#[test]
+fn a_cluster_that_fails_twice_as_a_job_begins_is_blamed_and_not_the_time() {
+    thread_local!(static HAS_FAILED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    // One of these moments lies between the two requests with which a job begins.
+    let fails = |turn: u32| {
+        run(1, 5, async move |script| {
+            (script.order(0, |world, _| world.set_distance(seconds(0.2)))).await;
+            let (client, began) = ([script.nodes + 1], Instant::now());
+            script.part(&client);
+            let strike = async {
+                sleep_until(began + seconds(9.0)).await;
+                script.part(&[]);
+                sleep_until(began + seconds(9.0 + 0.1 * f64::from(turn))).await;
+                script.part(&client);
+            };
+            if let (Err(error), ()) = tokio::join!(script.optimize(17.0, 1), strike) {
+                let said = format!("{error:#}");
+                assert!(said.contains("cannot reach the cluster"), "{said}");
+                HAS_FAILED.set(began.elapsed() >= seconds(17.0));
+            }
+            Ok(())
+        });
+        HAS_FAILED.take()
+    };
+    assert!((1..40).any(fails));
+}
