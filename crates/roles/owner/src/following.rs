@@ -22,7 +22,9 @@ use regraft_report::{CircuitReport, WorkerReport};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::thread::Pool;
-use regraft_store::{Follow, GroupId, Refusal, Request, Root, better, quorum};
+use regraft_store::{
+    Follow, Generations, GroupId, MAX_REPLICAS, Refusal, Request, Root, Seat, better, quorum,
+};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -332,8 +334,12 @@ impl Following {
 
     /// Whether a successor might not get what some group on the way has saved, if control tells.
     pub(crate) async fn is_way_lost(&self) -> Option<bool> {
-        let way = self.way();
-        let found = timeout(BEST_PATIENCE, self.client.control().locate(&way)).await;
+        self.may_any_lack_saved(&self.way()).await
+    }
+
+    /// The same for these `groups`.
+    pub(crate) async fn may_any_lack_saved(&self, groups: &[GroupId]) -> Option<bool> {
+        let found = timeout(BEST_PATIENCE, self.client.control().locate(groups)).await;
         let mut found = found.ok()?.ok()?.into_iter().flatten();
         Some(found.any(|it| it.may_lack_saved || it.seats.iter().all(|seat| !seat.is_serving)))
     }
@@ -342,6 +348,13 @@ impl Following {
     pub(crate) fn is_way_in_doubt(&self) -> bool {
         let is_silent = |it: &GroupSpec| self.client.absent(it).len() >= quorum(it.replicas.len());
         self.way.lock().values().any(is_silent)
+    }
+
+    /// Whether such a group may have gone on without a holder.
+    pub(crate) fn has_moved_seats(&self) -> bool {
+        let moves = (0..MAX_REPLICAS as u8).map(|it| Generations::default().with_moved(Seat(it)));
+        let has_moved = |&id| moves.clone().any(|it| self.client.knows_seats(id, &it));
+        self.way().iter().any(has_moved)
     }
 
     /// Whether no replica serves one of these `groups`. Control's word tells that from an owner which is cut off itself.

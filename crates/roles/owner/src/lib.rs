@@ -16,6 +16,7 @@ mod cut;
 mod depth;
 mod device;
 pub mod earlier;
+mod examining;
 mod following;
 mod hosting;
 pub mod huge;

@@ -1,18 +1,17 @@
 //! One circuit's search, from its first round to its last checked diff.
 //!
 //! ```text
-//!            ┌───────────── cut, save the roots, CommitRound ◀──────────────┐
-//!            ▼                                                              │
-//! begin ─▶ follow the regions ─▶ their search pauses ─▶ they settle ─▶ time for a round? ─▶ halt, weigh, look
+//!            ┌─────────── CommitRound ◀── save the roots ◀── cut ◀── gather ◀──┐
+//!            ▼                                                                 │
+//! begin ─▶ follow the regions ─▶ their search pauses ─▶ they settle ─▶ time and room for a round?
 //! ```
 //!
-//! Every step is given up at the [cutoff](Moments::cutoff), and the result is then what has been checked. So
-//! whatever is slow costs gain, and never the deadline. Holders that are away [are waited for](absences). The same code runs on a node and in a
-//! local run.
+//! The search is given up at the [cutoff](Moments::cutoff). A local run then writes what has been checked. On a node,
+//! the last round is [gathered](gathering) first, however long that takes.
 
-mod absences;
 pub(crate) mod drafts;
 mod founding;
+mod gathering;
 mod late;
 mod returns;
 mod rounds;
@@ -27,26 +26,28 @@ use regraft_controller::Error as ControlError;
 use regraft_diff::Rewrite;
 use regraft_job::pace::first_turns;
 use regraft_job::{Demand, Plan};
-use regraft_node::{Client, Vouched};
+use regraft_node::Client;
 use regraft_report::{CircuitReport, StopReason};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn;
 use regraft_runtime::time::Instant;
-use regraft_store::{Halt, Libraries, Record};
+use regraft_store::Libraries;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
+pub(crate) use self::gathering::Attendance;
+use self::gathering::Gathered;
 use self::late::{LateGain, Unsettled};
 use self::returns::Returns;
-use crate::blocking::{in_background, side_by_side};
+pub(crate) use self::rounds::has_gathered_parent;
+use crate::blocking::in_background;
 use crate::following::Following;
-use crate::line::{Line, PickedDiffs, Region};
+use crate::line::{Line, PickedDiffs};
 use crate::track::{Period, Tracks};
-use crate::weighing::drain;
 
 pub(crate) const RETRY: Duration = Duration::from_millis(250);
-/// The longest that halted groups are waited for, however far off the cutoff is.
-const WEIGHING: Duration = Duration::from_secs(15);
+/// How long control is tried with new times.
+const RETIMING: Duration = Duration::from_secs(15);
 /// How long a round's last diffs are waited for, and a millisecond more for so many gates of a region.
 const SETTLING: Duration = Duration::from_secs(3);
 const SETTLED_GATES_A_MS: u64 = 100;
@@ -55,10 +56,8 @@ const SETTLED_GATES_A_MS: u64 = 100;
 const NOTICE: (Duration, u32) = (Duration::from_millis(20), 10);
 /// A round is cut from what is checked. So while its owner is far behind, a pause is put off by this.
 const POSTPONING: Duration = Duration::from_secs(3);
-/// After a cut has failed, the next is tried so many pauses later.
+/// After a cut has failed, the next is tried so many pauses later, unless the regions are halted.
 const PAUSES_AFTER_FAILURE: u64 = 10;
-/// A round gives way to an ended one that has been the cheaper for so many pauses.
-const PAUSES_BEHIND: u32 = 3;
 /// A cluster that is not overloaded searches every circuit of a job that has so long: at least, and
 /// for its start besides the first turns.
 const AMPLE_TIME: Duration = Duration::from_secs(2);
@@ -71,7 +70,7 @@ pub struct Moments {
     pub search_end: Instant,
     /// Their last diffs are no longer waited for.
     pub settled_by: Instant,
-    /// What has not been checked by now stays out of the result.
+    /// The search is given up, and the result should be written.
     pub cutoff: Instant,
 }
 
@@ -125,10 +124,6 @@ pub struct Searched {
     /// Why it has ended before its time, if of itself.
     pub early_end: Option<StopReason>,
     is_open: bool,
-    /// Whether it has all that its regions had saved when they were halted.
-    is_complete: bool,
-    /// Whether gain of an ended region could not be carried on.
-    has_left_gain: bool,
     /// Whether a steward has told of any search.
     is_searched: bool,
     /// Whether more two-qubit gates have gone than were carried.
@@ -146,16 +141,6 @@ pub fn is_ample(time: Duration, circuits: usize, gates: u64) -> bool {
 }
 
 impl Searched {
-    /// Whether the regions of its last round have been followed.
-    pub(crate) fn is_open(&self) -> bool {
-        self.is_open
-    }
-
-    /// Whether diffs may be saved whose gain it lacks. An earlier owner may have `had_rounds`.
-    pub fn may_lack_gain(&self, had_rounds: bool) -> bool {
-        self.has_left_gain || !self.is_complete && (self.is_open || had_rounds)
-    }
-
     /// Says in `report` which fault has kept the circuit from being searched, if one has. In a job that
     /// [`had_time`](is_ample), it is a fault even if nothing shows which.
     pub fn explain(&self, report: &mut CircuitReport, had_time: bool) {
@@ -235,6 +220,11 @@ pub struct Owner {
     pub(crate) committed: Mutex<Vec<regraft_control::Round>>,
     /// How many rounds control has.
     rounds: AtomicU32,
+    /// One that control may or may not have, with its line.
+    proposed: Mutex<Option<(Line, regraft_control::Round)>>,
+    /// The lines that it would [leave behind](late), each with what was picked of its regions.
+    left: Mutex<Vec<(Arc<Line>, Vec<PickedDiffs>)>>,
+    gathered: Gathered,
     unsettled: Unsettled,
     drafts: Option<drafts::Drafts>,
 }
@@ -249,6 +239,9 @@ impl Owner {
             timings: AtomicU64::new(0),
             committed: Mutex::default(),
             rounds: AtomicU32::new(0),
+            proposed: Mutex::default(),
+            left: Mutex::default(),
+            gathered: Gathered::default(),
             unsettled: Unsettled::default(),
             drafts: None,
         }
@@ -261,6 +254,7 @@ impl Owner {
         if let Start::Resumed { rounds, ended, .. } = &mut start {
             // The cutoff may have passed, and its regions must be gathered all the same.
             self.searched.lock().is_open = self.following.checked.line().rounds == *rounds;
+            self.rounds.store(*rounds, Relaxed);
             for (line, picked) in ended.drain(..) {
                 late.collect(&self.following, line, &picked);
             }
@@ -275,50 +269,22 @@ impl Owner {
         outcome
     }
 
-    /// Tries for so much `time` to get every best that a reader may have been shown, unless the search has
-    /// ended with those. Tells whether it has them. Readers show nothing new of a group that is halted.
-    /// It then waits briefly for the gain of the last diffs.
-    pub async fn complete(&self, time: Duration) -> bool {
-        let Searched {
-            is_open,
-            is_complete,
-            ..
-        } = self.searched();
-        if is_complete || !is_open {
-            return true;
+    /// Why diffs may be saved whose gain it lacks, if so. An earlier owner may have left so many `rounds`.
+    pub(crate) fn lack_of_gain(&self, rounds: usize) -> Option<&'static str> {
+        if (self.following.checked.line().rounds as usize) < rounds {
+            Some("the way to its last round is lost")
+        } else if self.unsettled.has_left_gain() {
+            Some("some diffs of a region that had no replica left fit no later round")
+        } else {
+            (!self.ungathered_groups().is_empty())
+                .then_some("its replicas cannot vouch for all of its diffs")
         }
-        let halt = |region: &Arc<Region>| {
-            let (client, spec) = (self.following.client.clone(), region.spec().clone());
-            async move { client.save(&spec, Record::from(Halt).into()).await.is_ok() }
-        };
-        let halts = Vec::from_iter(self.following.checked.line().regions.iter().map(halt));
-        let attempt = async {
-            let halted = timeout(time / 2, side_by_side(halts)).await;
-            self.following.look_at_all().await == Vouched::ByAll
-                && halted.is_ok_and(|all| all.into_iter().all(|it| it))
-        };
-        let end = Instant::now() + time;
-        let has_them = timeout_at(end, attempt).await.unwrap_or(false);
-        let weigh = async {
-            let drained = self.drain_all(time / 4).await;
-            drained.min(self.following.look_at_all().await) == Vouched::ByAll
-        };
-        if has_them && timeout_at(end.min(Instant::now() + time / 4), weigh).await == Ok(true) {
-            self.searched.lock().is_complete = true;
-        }
-        has_them
-    }
-
-    /// Has the next call of [`Owner::complete`] look again.
-    pub fn doubt(&self) {
-        self.searched.lock().is_complete = false;
     }
 
     /// How it has gone so far.
     pub fn searched(&self) -> Searched {
         Searched {
             has_found_gain: self.following.has_found_gain(),
-            has_left_gain: self.unsettled.has_come_too_late(),
             ..self.searched.lock().clone()
         }
     }
@@ -363,7 +329,6 @@ impl Owner {
                 early_end: end,
                 ..
             } => {
-                self.rounds.store(rounds, Relaxed);
                 early_end = end.filter(|_| self.following.checked.line().rounds == rounds);
                 match Box::pin(self.leave_lost_rounds(plan.as_ref(), terms, late)).await? {
                     Some(terms) => terms,
@@ -383,10 +348,6 @@ impl Owner {
         };
         if let Some(end) = early_end {
             self.end_early(end).await;
-        }
-        late.settle().await;
-        if self.following.client.has_cluster() && !self.may_get_late_gain().await {
-            Box::pin(self.conclude(tracks)).await;
         }
         Ok(())
     }
@@ -428,7 +389,7 @@ impl Owner {
             if !self.has_time_for_a_round(plan) {
                 return Ok(None);
             }
-            match self.try_to_replace(plan, &terms, late).await? {
+            match self.try_to_replace(plan, (&terms, false), late).await? {
                 Some(next) => terms = next,
                 None => sleep(Duration::from_millis(plan.pause_ms)).await,
             }
@@ -436,14 +397,15 @@ impl Owner {
         Ok(Some(terms))
     }
 
-    /// Makes a round and returns its terms, unless that fails in a way that may pass.
+    /// Makes a round and returns its terms, unless that fails in a way that may pass. It `awaits_holders` unless it is
+    /// made for the lack of them.
     async fn try_to_replace(
         &self,
         plan: &Plan,
-        last: &Terms,
+        (last, awaits_holders): (&Terms, bool),
         late: &mut LateGain,
     ) -> anyhow::Result<Option<Terms>> {
-        match Box::pin(self.replace(plan, last, late)).await {
+        match Box::pin(self.replace(plan, (last, awaits_holders), late)).await {
             Err(cause) if !cause.is::<Refusal>() => {
                 let name = &self.following.checked.name;
                 tracing::warn!("{name} goes on in the regions that it has: {cause:#}");
@@ -453,25 +415,8 @@ impl Owner {
         }
     }
 
-    /// Returns once the round of `line` has had its time to make up for the late gain of an ended one, and has not.
-    async fn await_defeat(&self, line: &Line, plan: &Plan) {
-        if line.rounds <= 1 {
-            return std::future::pending().await;
-        }
-        let mut pauses = 0;
-        loop {
-            sleep(Duration::from_millis(plan.pause_ms)).await;
-            pauses = self.cheaper_line().map_or(0, |_| pauses + 1);
-            if pauses > PAUSES_BEHIND {
-                return;
-            } else if pauses > 0 {
-                self.following.wanted.notify_waiters();
-            }
-        }
-    }
-
     /// Follows round after round from one with these `terms`, until the last has settled. A round ends early if it
-    /// stays dearer than an ended one, or loses a whole group, even that of a circuit which is not cut. Tells why the
+    /// loses a whole group, even that of a circuit which is not cut. Tells why the
     /// search has ended, if of itself.
     async fn follow(
         &self,
@@ -498,11 +443,7 @@ impl Owner {
             ));
             let (loss, any_plan) = (running.loss(), plan.unwrap_or(&uncut));
             let is_cut_short = async {
-                tokio::select! {
-                    biased;
-                    () = loss => {}
-                    () = self.await_defeat(&line, any_plan) => {}
-                }
+                loss.await;
                 has_time(&any_plan)
             };
             let (is_exhausted, period) = tokio::select! {
@@ -513,7 +454,7 @@ impl Owner {
                     return Ok(Some(EarlyEnd::MinGain));
                 }
                 true = is_cut_short => {
-                    if let Some(next) = self.try_to_replace(any_plan, &terms, late).await? {
+                    if let Some(next) = self.try_to_replace(any_plan, (&terms, false), late).await? {
                         (terms, told, retry) = (next, None, None);
                     }
                     self.stop(tracks).await;
@@ -529,11 +470,12 @@ impl Owner {
             else {
                 return Ok(is_exhausted.then_some(EarlyEnd::Exhausted));
             };
-            match self.try_to_replace(plan, &terms, late).await? {
+            match self.try_to_replace(plan, (&terms, true), late).await? {
                 Some(next) => (terms, told, retry) = (next, None, None),
                 None => {
-                    let pauses = Duration::from_millis(PAUSES_AFTER_FAILURE * plan.pause_ms);
-                    retry = Some(Instant::now() + pauses);
+                    let is_halted = self.ungathered_groups().is_empty();
+                    let pauses = if is_halted { 1 } else { PAUSES_AFTER_FAILURE };
+                    retry = Some(Instant::now() + Duration::from_millis(pauses * plan.pause_ms));
                 }
             }
             self.stop(tracks).await;
@@ -597,29 +539,6 @@ impl Owner {
         }
     }
 
-    /// Halts the regions, so that a steward can review all their diffs, and checks what comes of that.
-    async fn conclude(&self, tracks: &mut Option<Tracks>) {
-        let left = self.mandate.moments.borrow().cutoff - Instant::now();
-        let drained = timeout(WEIGHING, self.drain_all(left.min(WEIGHING))).await;
-        self.stop(tracks).await;
-        let looked = self.following.look_at_all().await;
-        self.searched.lock().is_complete = drained.is_ok_and(|it| it.min(looked) == Vouched::ByAll);
-    }
-
-    /// [Drains](drain) the regions, for which there is so much `time`.
-    async fn drain_all(&self, time: Duration) -> Vouched {
-        let drain = |region: &Arc<Region>| {
-            let (it, region) = (self.following.clone(), region.clone());
-            async move {
-                it.capacity
-                    .ask(drain(&it.client, region.spec(), time / 4))
-                    .await
-            }
-        };
-        let all = Vec::from_iter(self.following.checked.line().regions.iter().map(drain));
-        (side_by_side(all).await.into_iter()).fold(Vouched::ByAll, Vouched::min)
-    }
-
     async fn stop(&self, tracks: &mut Option<Tracks>) {
         let Some(tracks) = tracks.take() else { return };
         let findings = tracks.stop().await;
@@ -641,7 +560,7 @@ impl Owner {
             end_ms: self.cluster_ms(end),
         };
         let command = Command::Retime(self.mandate.fence, timing);
-        spawn(async move { timeout(WEIGHING, commit(&client, command)).await });
+        spawn(async move { timeout(RETIMING, commit(&client, command)).await });
     }
 
     fn search_end(&self) -> Instant {

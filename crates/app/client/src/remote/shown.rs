@@ -78,6 +78,11 @@ impl Shown {
         self.closing(notes).or(notes.best)
     }
 
+    /// That result, if it is known to be no step back from a best that was reported. It needs no owner.
+    pub fn stored(self, notes: &CircuitNotes) -> Option<SavedResult> {
+        (self.offer(notes)).filter(|it| self.reported.is_some() && !self.may_beat(it.cost))
+    }
+
     /// What to say of a written `part` that is a step back.
     pub fn shortfall(self, part: &Part) -> Option<String> {
         let own = part.circuit.after.cost();

@@ -101,7 +101,8 @@ fn a_best_that_was_shown_is_in_the_result_though_most_replicas_then_fall_silent(
     silent[..3]
         .iter()
         .for_each(|node| cluster.signal(node, SIGSTOP));
-    succeed(&mut cluster.command(&["stop", id]));
+    // It has ended by then, or is postponed for those three.
+    cluster.command(&["stop", id]).output().unwrap();
     std::thread::sleep(std::time::Duration::from_secs(3));
     silent[..3]
         .iter()

@@ -1,5 +1,6 @@
 //! A lowered circuit on a node: its search, its reports to control, and the saving of its results.
 
+mod closing;
 mod desertion;
 mod gathering;
 mod reporting;
@@ -40,12 +41,6 @@ const BYTES_PER_GATE: u64 = 6;
 const BYTES_PER_STEP: u64 = 1;
 /// What the end of any circuit takes of a core, on its own node and as a replica of others.
 const LEAST_WRITING_MS: u64 = 10;
-/// The most that a look after the cutoff may take while the result can be on time, and once it cannot.
-const LAST_LOOK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
-/// How often that is begun anew, because the owner was cut off or stood still meanwhile.
-const LAST_LOOKS: usize = 4;
-/// The round trips that control may take to answer with no fault.
-const CONTROL_TRIPS: u32 = 3;
 
 /// See the module.
 pub(super) struct Work {
@@ -61,6 +56,8 @@ pub(super) struct Work {
     lack: Mutex<Option<String>>,
     /// Why some of its saved diffs may be gone, if control has told of that.
     loss: Mutex<Option<String>>,
+    /// Whether its closing has ended without some saved diffs, for any other reason.
+    lacks_gain: AtomicBool,
     /// The searched cost of the last graph on which control has had its word.
     reported_at: Mutex<Option<Cost>>,
     /// The last best that control has accepted.
@@ -118,8 +115,12 @@ impl Work {
         let checked = work_on(gates, || {
             CheckedCircuit::new(dossier.manifest.name.clone(), staging.clone(), &buffers)
         });
-        let following = Following::new(node.client.clone(), node.capacity.clone(), checked.into())
-            .observed_by(staging.clone());
+        let following = Following::new(
+            node.client.clone(),
+            node.capacity.for_circuit(),
+            checked.into(),
+        )
+        .observed_by(staging.clone());
         let others = brief
             .submission
             .gates
@@ -155,6 +156,7 @@ impl Work {
             carrying: Mutex::default(),
             lack: Mutex::default(),
             loss: Mutex::default(),
+            lacks_gain: AtomicBool::new(false),
             reported_at: Mutex::default(),
             report_wanted: Notify::new(),
             is_sole_holder: AtomicBool::new(false),
@@ -216,6 +218,17 @@ impl Work {
             }
             searched = self.search(tenure) => searched?,
         }
+        if let Some(cause) = self
+            .owner
+            .lack_of_gain(self.dossier.brief.circuit.rounds.len())
+        {
+            let name = &self.following.checked.name;
+            tracing::warn!("{name} is incomplete: {cause}");
+            self.lacks_gain.store(true, Relaxed);
+            if self.loss.lock().is_none() {
+                tenure.warn(format!("{name}: {cause}"));
+            }
+        }
         let (
             Following {
                 checked, capacity, ..
@@ -223,7 +236,6 @@ impl Work {
             began,
         ) = (&self.following, Instant::now());
         let stage = async {
-            self.take_last_look(tenure).await?;
             let (saved, _core) = (self.saved.lock().await, capacity.core().await);
             let stage = || {
                 checked
@@ -245,16 +257,12 @@ impl Work {
         let promised = self.dossier.brief.circuit.promised();
         let reaches = |cost| promised.is_none_or(|it| cost <= it);
         let (cost, staged) = (pair.figures.after.cost(), began.elapsed());
-        let mut copy = self.dossier.inherited.filter(|it| it.cost < cost);
-        if !reaches(cost) {
-            copy = self
-                .cheapest_copy(tenure)
-                .await
-                .filter(|it| it.cost < cost)
-                .or(copy);
-            if !copy.is_some_and(|it| reaches(it.cost)) {
-                self.confirm_loss(tenure).await?;
-            }
+        let mut copy = None;
+        if !reaches(cost) || self.dossier.inherited.is_some_and(|it| it.cost < cost) {
+            copy = self.cheapest_copy(tenure, cost).await?;
+        }
+        if !reaches(copy.map_or(cost, |it| it.cost)) {
+            self.confirm_loss(tenure).await?;
         }
         let result = match copy {
             Some(copy) if reaches(copy.cost) => self.make_last(tenure, copy, stopped).await?,
@@ -268,33 +276,5 @@ impl Work {
             true => Ending::Final(result.cost, result.files),
             false => Ending::Stale(result.cost, result.files),
         })
-    }
-
-    /// Decides what the result is of. That is put off for as long as it could not be saved, since clients
-    /// go on taking the regions' bests meanwhile, and the result must be no worse.
-    async fn take_last_look(&self, tenure: &Tenure) -> anyhow::Result<()> {
-        // Halted regions would take no late gain.
-        if !self.owner.unsettled_groups().is_empty() {
-            self.await_holders(tenure).await?;
-        }
-        for look in 0..LAST_LOOKS {
-            let (began, time) = match tenure.time_left() {
-                Duration::ZERO => (Instant::now(), LAST_LOOK.1),
-                left => (Instant::now(), LAST_LOOK.0.min(left / 3)),
-            };
-            let can_save = tenure.insist(|| self.save_timeline(tenure));
-            let (is_complete, can_save) = tokio::join!(self.owner.complete(time), can_save);
-            if !self.owner.has_weighed_all() {
-                self.await_holders(tenure).await?;
-            }
-            // A wait that outlasts a failed look shows that a fault has just ended.
-            let margin = LAST_LOOK.0 / if is_complete || look > 0 { 1 } else { 25 }
-                + CONTROL_TRIPS * tenure.distance();
-            if can_save.is_err() || began.elapsed() < time + margin || look + 1 == LAST_LOOKS {
-                break;
-            }
-            self.owner.doubt();
-        }
-        Ok(self.note_losses(tenure).await?)
     }
 }

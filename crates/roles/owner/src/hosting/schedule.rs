@@ -29,12 +29,14 @@ const REVIEW_PART: u64 = 50;
 /// Likewise for finding the way to peers again.
 const RECONNECTING_PART: u64 = 100;
 
-/// A result is ready so early that a successor would be on time too. That takes this long to be named, and so many
-/// times the writing to read, check and write.
-const TAKEOVER: (u64, u64) = (10_000, 3);
-/// It costs search, so it gets at most one part in so many of the job's time: on a node that stores, and on one that
-/// does not and so may be taken away.
-const TAKEOVER_PARTS: (u64, u64) = (60, 10);
+/// A closing takes as long as it must. The end of a job keeps this much for one that takes longer than planned, and so
+/// many times the writing, but at most one part in so many of its time.
+const OVERRUN: (u64, u64, u64) = (10_000, 3, 60);
+/// A closing waits for a core so many times. The search ends earlier by that, but by at most one part in so many of the
+/// job's time.
+const LAGGING: (u64, u64) = (3, 10);
+/// A copy is stored this long before the end of a job, if that is after its middle.
+const COPY_LEAD_MS: u64 = 16_000;
 
 /// What one owner needs. All times are the cluster's.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,8 +53,6 @@ pub(super) struct Load {
     pub job_ms: u64,
     /// When that is over, whatever its own deadline.
     pub job_end_ms: u64,
-    /// Whether its node stores.
-    pub is_steady: bool,
     /// What it takes of a core and of the network to write and save the result.
     pub writing_ms: u64,
     /// What a small save has taken.
@@ -62,6 +62,8 @@ pub(super) struct Load {
     /// What a first packet may take after a long silence, in a cluster of this size. A result needs two
     /// in a row: to the group of files, and within that.
     pub cold_ms: u64,
+    /// The longest that work on its node has waited for a core, as its end drew near.
+    pub lag_ms: u64,
     /// The gates of its largest region.
     pub region_gates: usize,
 }
@@ -69,13 +71,24 @@ pub(super) struct Load {
 impl Load {
     /// When its result should be final.
     fn aim_ms(&self) -> u64 {
-        let part = match self.is_steady {
-            true => TAKEOVER_PARTS.0,
-            false => TAKEOVER_PARTS.1,
-        };
-        let takeover_ms = (TAKEOVER.0 + TAKEOVER.1 * self.writing_ms).min(self.job_ms / part);
+        let overrun_ms = (OVERRUN.0 + OVERRUN.1 * self.writing_ms).min(self.job_ms / OVERRUN.2);
         (self.due_ms.saturating_sub(slack_ms(self.job_ms)))
-            .min(self.job_end_ms.saturating_sub(takeover_ms))
+            .min(self.job_end_ms.saturating_sub(overrun_ms))
+    }
+
+    /// Takes the node's `lag_ms` at `now_ms`. The rush of a job's start says nothing of its end, and an end that moved to
+    /// and fro would have to be told to workers each time.
+    pub fn note_lag(&mut self, now_ms: u64, lag_ms: u64) {
+        if now_ms + 2 * self.job_ms / LAGGING.1 >= self.aim_ms() {
+            self.lag_ms = self.lag_ms.max(lag_ms);
+        }
+    }
+
+    /// From when each best that it reports must be stored. The copies take turns as the results do, and its own has
+    /// this `cutoff_ms`.
+    pub fn copy_ms(&self, cutoff_ms: u64) -> u64 {
+        let lead_ms = COPY_LEAD_MS + self.aim_ms().saturating_sub(cutoff_ms);
+        self.job_end_ms.saturating_sub(lead_ms.min(self.job_ms / 2))
     }
 }
 
@@ -104,8 +117,9 @@ pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
             (review_lap(load.region_gates).as_millis() as u64).min(load.job_ms / REVIEW_PART);
         let searched_from_ms =
             (load.opened_ms + OPENING_TRIPS * load.round_trip_ms).max(load.since_ms);
-        let ending_ms =
-            (settling_ms + review_ms).min(cutoff_ms.saturating_sub(searched_from_ms) / 2);
+        let lagging_ms = (LAGGING.0 * load.lag_ms).min(load.job_ms / LAGGING.1);
+        let ending_ms = (settling_ms + review_ms + lagging_ms)
+            .min(cutoff_ms.saturating_sub(searched_from_ms) / 2);
         let search_end_ms = (cutoff_ms - ending_ms).min(load.due_ms);
         // The further time of a stopped circuit is for its steward, and not for its workers.
         let closing_ms = match search_end_ms <= load.since_ms {
@@ -126,7 +140,6 @@ mod tests {
             due_ms,
             job_ms: due_ms,
             job_end_ms: due_ms,
-            is_steady: true,
             writing_ms,
             save_ms: 10,
             region_gates: 100_000,
@@ -138,6 +151,21 @@ mod tests {
     fn a_usual_circuit_of_a_two_minute_night_is_searched_until_115_s() {
         let [search_end_ms, _, cutoff_ms] = times(&[load(400, 120_000)], 1)[0];
         assert!(search_end_ms >= 115_000 && cutoff_ms + 400 < 119_000);
+    }
+
+    #[test]
+    fn a_lag_near_the_end_brings_that_forward_within_bounds() {
+        let end_ms = |now_ms, lag_ms| {
+            let mut load = load(400, 120_000);
+            load.note_lag(now_ms, lag_ms);
+            load.note_lag(now_ms + 1_000, 0);
+            times(&[load], 1)[0][0]
+        };
+        let earlier = [(5_000, 1_000), (100_000, 1_000), (100_000, 60_000)];
+        assert_eq!(
+            earlier.map(|it| end_ms(0, 0) - end_ms(it.0, it.1)),
+            [0, 3_000, 12_000]
+        );
     }
 
     #[test]
@@ -154,19 +182,12 @@ mod tests {
     }
 
     #[test]
-    fn a_long_job_and_a_node_that_may_be_taken_away_leave_time_for_a_successor() {
-        for (job_ms, is_steady, spare_ms) in [
-            (1_200_000, true, 16_000),
-            (1_200_000, false, 16_000),
-            (120_000, true, 2_000),
-            (120_000, false, 12_000),
-        ] {
-            let load = Load {
-                is_steady,
-                ..load(2_000, job_ms)
-            };
+    fn a_long_job_leaves_time_for_a_slow_closing_and_stores_its_copy_before_the_last_15_s() {
+        for (job_ms, spare_ms) in [(1_200_000, 16_000), (120_000, 2_000)] {
+            let load = load(2_000, job_ms);
             let [.., cutoff_ms] = times(&[load], 1)[0];
             assert_eq!(job_ms - cutoff_ms - 2_050, spare_ms, "{load:?}");
+            assert!((15_000..17_000).contains(&(job_ms - load.copy_ms(cutoff_ms) - 2_050)));
         }
     }
 

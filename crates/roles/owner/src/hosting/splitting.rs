@@ -24,6 +24,7 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{JoinSet, block_in_place};
 use regraft_runtime::time::Instant;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 use self::pieces::{End, Pieces, SAVES_AHEAD, UnderWay};
 use self::timetable::{Needs, Timetable};
@@ -32,7 +33,7 @@ use super::intake::Dossier;
 use super::tenure::{NodeFault, Tenure};
 use crate::earlier::Fingerprint;
 use crate::huge::{Outcome, Piece, Row, Written, lacks, owner_bytes};
-use crate::owner::commit;
+use crate::owner::{RETRY, commit};
 use crate::{Lowered, Original, Recipe};
 
 /// How many pieces' results are read at once. Each takes some tens of MiB with its proof.
@@ -267,7 +268,9 @@ impl Splitting {
                 format!("a piece of it has no result: {reason}; nor can its best be had: {cause:#}")
             }
         });
-        outcome.ok()?
+        let mut outcome = outcome.ok()??;
+        outcome.1.circuit.incomplete = true;
+        Some(outcome)
     }
 
     /// Writes the result, and saves it with all that lets it stand alone.
@@ -319,7 +322,7 @@ impl Splitting {
             two_qubit: cost.two_qubit,
         });
         let fingerprint = block_in_place(|| Fingerprint::of(&self.original)).encode();
-        let save = || async {
+        let save = async |is_last| {
             let (mut writer, text) = (
                 files.writer(),
                 written.circuit.part().expect("it is written"),
@@ -337,11 +340,22 @@ impl Splitting {
                 )]
                 .into(),
             };
-            let stored = writer.result(place, &manifest, cost, is_final);
+            let stored = writer.result(place, &manifest, cost, is_last);
             writer.save().await.map(|()| stored)
         };
+        if self.pieces.has_assumed() {
+            let copy = async {
+                let _the_last_one_tells = tenure.insist(|| save(false)).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                confirmed = self.pieces.confirm() => confirmed?,
+                () = async { sleep(RETRY).await; copy.await } => {}
+            }
+        }
         let stored = tenure
-            .insist(save)
+            .insist(|| save(is_final))
             .await
             .context("its result could not be saved")?;
         let own = SavedResult {
@@ -349,7 +363,9 @@ impl Splitting {
             is_last: is_final,
             files: stored,
         };
-        let result = tenure.or_cheaper_copy(files, own).await?;
+        let result = tenure
+            .or_cheaper_copy((&dossier, &self.original), own)
+            .await?;
         let left = tenure.time_left();
         tracing::info!(name, ?staged, saved = ?began.elapsed(), ?left, "a huge circuit is saved");
         Ok(if is_final {

@@ -1,6 +1,6 @@
 //! One circuit on one node, for one epoch: it is read, searched and saved, and then finished.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -62,6 +62,10 @@ pub(super) struct Tenure {
     /// Whether the last attempt that it has [insisted](Tenure::insist) on has failed.
     pub waits_for_store: AtomicBool,
     pub moments: watch::Sender<Moments>,
+    /// From when each best that it reports must be stored, in the cluster's time.
+    copy_ms: AtomicU64,
+    /// When its search ends, likewise.
+    search_end_ms: AtomicU64,
     load: Mutex<Load>,
     files: OnceLock<FileGroup>,
     /// From the lowering until the result is saved.
@@ -90,6 +94,8 @@ impl Tenure {
                 settled_by: due,
                 cutoff: due,
             }),
+            copy_ms: AtomicU64::new(deadline_ms),
+            search_end_ms: AtomicU64::new(deadline_ms),
             load: Mutex::new(Load {
                 due_ms: deadline_ms,
                 ..Load::default()
@@ -110,6 +116,19 @@ impl Tenure {
 
     pub fn time_left(&self) -> Duration {
         Duration::from_millis(self.due_ms().saturating_sub(self.now_ms()))
+    }
+
+    pub fn time_to_copy(&self) -> Duration {
+        Duration::from_millis(self.copy_ms.load(Relaxed).saturating_sub(self.now_ms()))
+    }
+
+    /// By the cluster's time, which a jump of this machine's clock moves only until control next answers.
+    pub fn time_to_search(&self) -> Duration {
+        Duration::from_millis(
+            self.search_end_ms
+                .load(Relaxed)
+                .saturating_sub(self.now_ms()),
+        )
     }
 
     /// A small save takes two, or one if this node holds the files.
@@ -192,17 +211,20 @@ impl Tenure {
 
     /// What it needs, once its circuit is lowered.
     pub fn load(&self) -> Option<Load> {
-        let work = self.work()?;
+        let (work, lag) = (self.work()?, self.node.capacity.lag());
+        (self.load.lock()).note_lag(self.now_ms(), lag.as_millis() as u64);
         Some(Load {
             writing_ms: work.writing_ms(),
             cold_ms: regraft_job::link::cluster_grace_ms(&self.node.client),
             region_gates: work.region_gates(),
-            is_steady: self.node.profile.stores,
             ..*self.load.lock()
         })
     }
 
     pub fn set_times(&self, times: [u64; 3]) {
+        let copy_ms = self.load().map_or(u64::MAX, |it| it.copy_ms(times[2]));
+        self.copy_ms.store(copy_ms, Relaxed);
+        self.search_end_ms.store(times[0], Relaxed);
         let (new, now) = (
             times.map(|it| self.node.client.control().instant_of(it)),
             Instant::now(),

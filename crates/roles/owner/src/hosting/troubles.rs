@@ -15,6 +15,8 @@ pub(super) enum NodeFault {
     Check,
     #[error("its owner cannot read or save its files in the store")]
     Store,
+    #[error("its last diffs are saved, but its replicas do not weigh them")]
+    Weighing,
 }
 
 /// Whether the same circuit may get past `cause` on another node, or at another time.

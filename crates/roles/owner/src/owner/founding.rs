@@ -30,9 +30,15 @@ const HOLDING: (Duration, Duration) = (Duration::from_secs(3), Duration::from_se
 /// What a group is to hold.
 pub(super) struct NewRegion {
     pub name: String,
-    pub root: (Arc<Circuit>, Option<DepthBound>),
+    pub content: Content,
     /// What is saved after its root.
     pub more: Vec<Batch>,
+}
+
+pub(super) enum Content {
+    Root(Arc<Circuit>, Option<DepthBound>),
+    /// Nothing: it only keeps so many bytes for a root that is yet to be cut.
+    Room(u64),
 }
 
 /// A group that no round lists yet. Dropping it gives its room back.
@@ -45,6 +51,11 @@ impl Unlisted {
     /// Leaves it to a round.
     pub fn keep(mut self) {
         self.group = None;
+    }
+
+    /// The command that gives its room back, which is the caller's to commit.
+    pub fn release(mut self) -> Option<Command> {
+        Some(Command::Abandon(self.founder.fence, self.group.take()?))
     }
 }
 
@@ -137,11 +148,11 @@ impl Founder {
         region: Arc<NewRegion>,
         waiting: Duration,
     ) -> Result<(GroupSpec, Unlisted), Error> {
-        let (NewRegion { name, root, more }, began) = (&*region, Instant::now());
+        let (name, began) = (&region.name, Instant::now());
         let (mut pause, mut patience) = (RETRY, Patience::new(FOUNDING));
         let mut attempt = Attempt::new();
         loop {
-            let outcome = self.attempt((name, root, more), &mut attempt, &mut patience);
+            let outcome = self.attempt(&region, &mut attempt, &mut patience);
             let cause = match outcome.await {
                 Ok(spec) => return Ok((spec, attempt.unlisted.expect("it is placed"))),
                 Err(cause) if cause.is_permanent() => return Err(cause),
@@ -168,7 +179,11 @@ impl Founder {
 
     async fn attempt(
         &self,
-        (name, (root, depth), more): (&str, &(Arc<Circuit>, Option<DepthBound>), &[Batch]),
+        NewRegion {
+            name,
+            content,
+            more,
+        }: &NewRegion,
         attempt: &mut Attempt,
         patience: &mut Patience,
     ) -> Result<GroupSpec, Error> {
@@ -176,20 +191,21 @@ impl Founder {
             capacity, checked, ..
         } = &self.following;
         let (original, _turn) = (checked.original(), capacity.uploads.acquire().await);
-        let pairs = work_on(root.gates.len(), || original.searched_pairs());
-        let input = Input {
-            library: original.checker.library(),
-            circuit: root,
-            frame: &[],
-            coupling: pairs.as_deref(),
+        let ((id, batches), bytes) = match content {
+            &Content::Room(bytes) => ((GroupId(attempt.salt), Vec::new()), bytes),
+            Content::Root(root, depth) => work_on(root.gates.len(), || {
+                let pairs = original.searched_pairs();
+                let input = Input {
+                    library: original.checker.library(),
+                    circuit: root,
+                    frame: &[],
+                    coupling: pairs.as_deref(),
+                };
+                let packed = input.pack_within(depth.as_ref(), attempt.salt);
+                (packed, replica_bytes(root))
+            }),
         };
-        let ((id, batches), bytes) = work_on(root.gates.len(), || {
-            (
-                input.pack_within(depth.as_ref(), attempt.salt),
-                replica_bytes(root),
-            )
-        });
-        if let Some(local) = &self.local {
+        if let (Some(local), Content::Root(root, _)) = (&self.local, content) {
             local.lend(root, &batches);
         }
         attempt.unlisted.get_or_insert_with(|| Unlisted {
@@ -206,7 +222,9 @@ impl Founder {
         patience.begin();
         let client = self.following.client_with(patience.time());
         let spec = attempt.spec.insert(client.found(group).await?);
-        client.save_input(spec, batches).await?;
+        if let Content::Root(..) = content {
+            client.save_input(spec, batches).await?;
+        }
         let client = client.with_patience(patience.time().max(self.following.client.patience()));
         for batch in more {
             client.save(spec, batch.clone()).await?;

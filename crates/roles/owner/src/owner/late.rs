@@ -1,11 +1,11 @@
-//! Carries on what regions have saved beyond their picks: during a cut, or while their replicas were away.
+//! Carries on what a round has left behind.
 //!
-//! An ended region is halted, weighed and followed to its best, like any at the end of a search. A gate keeps its
-//! number in the proof through every cut, so each diff beyond the pick is then placed again in the region that now
-//! has its gates, and is weighed there like any other.
+//! A round is [gathered](super::gathering) before the next is cut, so it leaves nothing. Only if a region's holders
+//! are gone, or go while it is halted, does the search move on without that. Earlier releases always did.
 //!
-//! No region has all the gates of a diff that lies across a new seam, or that evicts one of the pick's. Such a diff
-//! still counts towards the ended line, and the search goes back to that if it stays the cheaper.
+//! Such a region is halted, weighed and followed to its best once it can be. A gate keeps its number in the proof
+//! through every cut, so each diff beyond the pick is then placed again in the region that now has its gates. No region
+//! has all the gates of a diff that lies across a new seam, or that evicts one of the pick's. The result is then marked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,9 +19,8 @@ use regraft_node::{Error, Vouched};
 use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
-use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Refusal};
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout};
 
 use crate::blocking::side_by_side;
 use crate::following::Following;
@@ -38,8 +37,8 @@ const REWRITES_AT_ONCE: usize = 32;
 #[derive(Clone, Default)]
 pub(super) struct Unsettled {
     regions: Arc<Mutex<BTreeMap<GroupId, Ended>>>,
-    /// Whether some of their gain has come after the searched regions were halted.
-    has_come_too_late: Arc<AtomicBool>,
+    /// Whether some of their gain could not be carried on.
+    has_left_gain: Arc<AtomicBool>,
 }
 
 impl Unsettled {
@@ -47,8 +46,8 @@ impl Unsettled {
         self.regions.lock().keys().copied().collect()
     }
 
-    pub fn has_come_too_late(&self) -> bool {
-        self.has_come_too_late.load(Relaxed)
+    pub fn has_left_gain(&self) -> bool {
+        self.has_left_gain.load(Relaxed)
     }
 
     /// Returns once those of these `groups` can have no more.
@@ -62,25 +61,21 @@ impl Unsettled {
 /// A task for each [`Unsettled`] region.
 pub(super) struct LateGain {
     unsettled: Unsettled,
-    /// By the numbers of their rounds.
-    tasks: BTreeMap<u32, JoinSet<()>>,
-    /// When the latest have had their time.
-    due: Option<Instant>,
+    tasks: JoinSet<()>,
 }
 
 impl LateGain {
     pub fn new(unsettled: Unsettled) -> Self {
         Self {
             unsettled,
-            tasks: BTreeMap::new(),
-            due: None,
+            tasks: JoinSet::new(),
         }
     }
 
     /// Begins to carry on what an ended `line` has beyond the diffs that were `picked` of each region.
     pub fn collect(&mut self, following: &Following, line: Arc<Line>, picked: &[PickedDiffs]) {
         let regions = line.regions.iter().enumerate().filter(|_| line.rounds > 0);
-        let tasks = regions.map(|(place, region)| {
+        for (place, region) in regions {
             let ended = Ended {
                 following: following.clone(),
                 line: line.clone(),
@@ -88,31 +83,16 @@ impl LateGain {
                 picked: picked.get(place).cloned().unwrap_or_default(),
             };
             (self.unsettled.regions.lock()).insert(region.spec().id, ended.clone());
-            ended.run(self.unsettled.clone())
-        });
-        self.tasks.insert(line.rounds, tasks.collect());
-        self.due = Some(Instant::now() + PATIENCE);
-    }
-
-    /// Waits for the regions that have only just ended.
-    pub async fn settle(&mut self) {
-        if let Some(due) = self.due {
-            let _some_are_away = timeout_at(due, self.join()).await;
+            self.tasks.spawn(ended.run(self.unsettled.clone()));
         }
     }
 
     /// Ends the tasks, so that no line changes any more.
     pub async fn stop(mut self) {
-        self.tasks.values_mut().for_each(JoinSet::abort_all);
-        self.join().await;
-    }
-
-    async fn join(&mut self) {
-        for tasks in self.tasks.values_mut().rev() {
-            while let Some(ended) = tasks.join_next().await {
-                if let Err(Ok(panic)) = ended.map_err(|it| it.try_into_panic()) {
-                    std::panic::resume_unwind(panic);
-                }
+        self.tasks.abort_all();
+        while let Some(ended) = self.tasks.join_next().await {
+            if let Err(Ok(panic)) = ended.map_err(|it| it.try_into_panic()) {
+                std::panic::resume_unwind(panic);
             }
         }
     }
@@ -164,9 +144,12 @@ impl Ended {
             let best = self.region.best();
             if best != carried {
                 match self.carry().await {
-                    Ok(()) => carried = best,
+                    Ok(has_all) => {
+                        unsettled.has_left_gain.fetch_or(!has_all, Relaxed);
+                        carried = best;
+                    }
                     Err(cause) if cause.downcast_ref() == Some(&Error::from(Refusal::Halted)) => {
-                        unsettled.has_come_too_late.store(true, Relaxed);
+                        unsettled.has_left_gain.store(true, Relaxed);
                         carried = best;
                     }
                     Err(cause) => {
@@ -210,8 +193,8 @@ impl Ended {
             .max()
     }
 
-    /// Saves the late diffs in the regions that are searched now.
-    async fn carry(&self) -> anyhow::Result<()> {
+    /// Saves the late diffs in the regions that are searched now, and tells whether those take them all.
+    async fn carry(&self) -> anyhow::Result<bool> {
         let Following {
             client,
             checked,
@@ -222,7 +205,7 @@ impl Ended {
             .compute(checked.size(), || self.late_diffs())
             .await?;
         if late.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let wanted = Vec::from_iter(HashSet::from_iter(late.iter().map(|it| it.rewrite)));
         let fetch =
@@ -231,6 +214,7 @@ impl Ended {
             .buffer_unordered(REWRITES_AT_ONCE)
             .try_collect()
             .await?;
+        let mut left = late.len();
         for region in &checked.line().regions {
             let place = || self.place_in(region, (&late, &sources), &rewrites);
             let placed = capacity.compute(checked.size(), place).await;
@@ -242,8 +226,9 @@ impl Ended {
             }
             let (group, diffs, of) = (region.spec().id, placed.len(), late.len());
             tracing::debug!(%group, diffs, of, "late gain is carried on");
+            left = left.saturating_sub(diffs);
         }
-        Ok(())
+        Ok(left == 0)
     }
 
     /// The diffs of the region's best that its pick lacks, parents first, and the gates that they spend.

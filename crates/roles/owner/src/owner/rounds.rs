@@ -1,38 +1,38 @@
 //! Makes a circuit's rounds, from what its owner has checked itself.
 //!
-//! The old regions are halted only once the round is committed. So a cut that fails, for lack of memory or
-//! of control, leaves them open, and workers go on in them. What they save meanwhile is [carried on](super::late).
+//! The old regions are [gathered](super::gathering) first, so the cut has every diff that they will ever confirm. They
+//! are halted for that only once all their holders vouch for them, and control has set room aside for the new ones.
+//! Until then workers go on in them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use regraft_carry::Carried;
 use regraft_control::{Command, Pick, Refusal, Round, Terms};
 use regraft_diff::Rewrite;
-use regraft_job::pace::{TRIES_PER_MS, review_lap};
+use regraft_job::pace::TRIES_PER_MS;
 use regraft_job::protocol::{Experience, Tally};
 use regraft_job::{Plan, learned};
-use regraft_node::{Error, GroupSpec};
+use regraft_node::{Error, GroupSpec, Vouched, plain_replica_bytes};
 use regraft_runtime::task::JoinSet;
 use regraft_runtime::time::Instant;
 use regraft_store::{Batch, Record, Wire};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use super::founding::{NewRegion, Unlisted};
+use super::founding::{Content, NewRegion, Unlisted};
 use super::late::LateGain;
-use super::{Owner, commit};
-use crate::blocking::{side_by_side, work_on};
+use super::{Owner, commit, commit_all};
+use crate::blocking::work_on;
 use crate::carrying::{batches_of, experience_after, refused, take_batch};
 use crate::cut::Cut;
 use crate::following::COUNTS_PATIENCE;
 use crate::line::{Line, Region};
-use crate::weighing::weighed;
 
 const REFUSED: &str = "the cluster refused the circuit";
-/// How long a review is waited for before a cut, besides two of its laps.
-const REVIEW: Duration = Duration::from_millis(1_500);
+/// The note of a later round whose parent was gathered before the cut.
+const GATHERED: &[u8] = b"gathered";
 /// Saving a round's regions is given up after this long and so many of its pauses. Workers have gone on by then.
 const SAVING: (Duration, u64) = (Duration::from_secs(5), 3);
 /// A circuit that is to be cut may be too large for any one group. What is carried has this long to get one.
@@ -41,6 +41,11 @@ const OPENING: Duration = Duration::from_secs(60);
 const CONTROL_OVERDUE: Duration = Duration::from_secs(5);
 
 type Founded = Vec<(GroupSpec, Unlisted)>;
+
+/// Whether the regions that `round` has ended can have nothing beyond its picks.
+pub(crate) fn has_gathered_parent(round: &Round) -> bool {
+    round.old.is_empty() || round.note == GATHERED
+}
 
 /// What the stewards of some regions have learnt, by each one's `tallies`. With none, the next round has a
 /// first pass, which some regions may still need.
@@ -161,42 +166,84 @@ impl Owner {
             .unwrap_or(Err(Error::TimedOut)))
     }
 
-    /// Gives the stewards of `line` some time to weigh what their groups have saved.
-    pub(super) async fn await_weighing(&self, line: &Line) {
-        let groups = line.regions.iter().filter_map(|it| it.spec.get().cloned());
-        let reviews = groups.map(|spec| {
-            let client = self.following.client.clone();
-            async move { weighed(&client, &spec).await }
-        });
-        let _the_rest_is_carried_on = timeout(
-            REVIEW + 2 * review_lap(line.largest_root()),
-            side_by_side(Vec::from_iter(reviews)),
-        )
-        .await;
+    /// Has control set aside what the regions of the next round will take.
+    async fn find_room(&self, plan: &Plan) -> Result<Founded, Error> {
+        let checked = &self.following.checked;
+        if !self.following.client.has_cluster() {
+            return Ok(Vec::new());
+        }
+        let gates = checked.line().cost().gates as usize;
+        let count = plan.regions(gates, false, false);
+        let room = |_| NewRegion {
+            name: format!("{}/next", checked.name),
+            content: Content::Room(plain_replica_bytes(gates.div_ceil(count) as u64)),
+            more: Vec::new(),
+        };
+        let all = (0..count).map(room).collect();
+        self.founder().found_all(all, Duration::MAX).await
     }
 
-    /// Makes a round from the cheapest line that has been checked, and returns its terms. What the regions that it
-    /// ends gain beyond their picks is left to `late`.
+    /// Halts the regions of `line`, and tells whether they are gathered. Nobody can search them any more, so it does
+    /// not wait for holders that go away meanwhile.
+    async fn gather_for_a_cut(&self, line: &Line) -> bool {
+        let groups = Vec::from_iter(line.regions.iter().filter_map(|it| it.group()));
+        let loss = async {
+            sleep(COUNTS_PATIENCE).await;
+            while self.following.may_any_lack_saved(&groups).await != Some(true) {
+                sleep(COUNTS_PATIENCE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            gathered = self.gather() => gathered.is_ok(),
+            () = loss, if self.following.client.has_cluster() => false,
+        }
+    }
+
+    /// Makes a round from the cheapest line that has been checked, and returns its terms. It fails while holders are
+    /// away, if it `awaits_holders`. Otherwise what they have is left to `late`.
     pub(super) async fn replace(
         &self,
         plan: &Plan,
-        last: &Terms,
+        (last, awaits_holders): (&Terms, bool),
         late: &mut LateGain,
     ) -> anyhow::Result<Terms> {
         let (followed, began) = (self.following.checked.line(), Instant::now());
-        self.await_weighing(&followed).await;
+        let patience = SAVING.0 + Duration::from_millis(SAVING.1 * plan.pause_ms);
+        let (mut room, mut is_gathered) = (Vec::new(), false);
+        if awaits_holders {
+            room = (timeout(patience, self.find_room(plan)).await)
+                .context("control has found no room for new ones in time")??;
+            // One that is halted already is searched no more.
+            let is_open =
+                self.following.checked.line().regions.len() == self.ungathered_groups().len();
+            let is_whole = self.left_groups().is_empty()
+                && (!is_open || self.following.look_at_all().await == Vouched::ByAll);
+            ensure!(is_whole, "some of their holders are away");
+            is_gathered = self.gather_for_a_cut(&followed).await;
+        } else if followed.rounds > 0 {
+            self.following.glance_at_all().await;
+        }
         let line = self.cheaper_line().unwrap_or_else(|| followed.clone());
         let (picks, reviewed) = (
             Vec::from_iter(line.regions.iter().map(|it| it.best())),
             began.elapsed(),
         );
         let (next, cut) = (self.cut(plan, &line, &picks).await?, began.elapsed());
-        let patience = SAVING.0 + Duration::from_millis(SAVING.1 * plan.pause_ms);
+        let is_gathered = is_gathered && line.rounds == followed.rounds;
+        let found = async {
+            let commands = Vec::from_iter(room.into_iter().filter_map(|it| it.1.release()));
+            if !commands.is_empty() {
+                commit_all(&self.following.client, commands).await?;
+            }
+            let founded = timeout(patience, self.found(&next, Vec::new(), Duration::MAX)).await;
+            anyhow::Ok(founded.context("new ones could not be saved in time")??)
+        };
         let (founded, tallies) = tokio::join!(
-            timeout(patience, self.found(&next, Vec::new(), Duration::MAX)),
+            found,
             self.following.count(&followed.regions, COUNTS_PATIENCE)
         );
-        let founded = founded.context("new ones could not be saved in time")??;
+        let founded = founded?;
         tracing::debug!(?reviewed, ?cut, saved = ?began.elapsed(), "a round is ready");
         let experience = match line.rounds {
             0 => Vec::new(),
@@ -204,25 +251,36 @@ impl Owner {
         };
         let groups = line.regions.iter().filter_map(|it| it.group());
         let round = Round {
+            new: Vec::new(),
             parent: (line.rounds + 1 < next.rounds).then_some(line.rounds),
             old: groups.zip(picks).collect(),
             terms: Terms {
                 experience,
                 ..self.terms(Some(plan))
             },
-            ..Round::default()
+            note: if is_gathered { GATHERED } else { &[] }.into(),
         };
         let picked = next.picked_diffs.clone();
-        let terms = self.open(next, founded, round, false).await?;
+        // The cutoff may end this while control has yet to answer.
+        let mut left = Vec::new();
         if followed.rounds != line.rounds {
-            late.collect(&self.following, followed, &[]);
+            left.push((followed, Vec::new()));
         }
-        late.collect(&self.following, line, &picked);
+        left.extend((!is_gathered).then_some((line, picked)));
+        *self.left.lock() = left;
+        let terms = self.open(next, founded, round, false).await?;
+        self.collect_left(late);
         Ok(terms)
     }
 
+    fn collect_left(&self, late: &mut LateGain) {
+        for (line, picked) in std::mem::take(&mut *self.left.lock()) {
+            late.collect(&self.following, line, &picked);
+        }
+    }
+
     /// An ended line that is cheaper than the one that is searched.
-    pub(super) fn cheaper_line(&self) -> Option<Arc<Line>> {
+    fn cheaper_line(&self) -> Option<Arc<Line>> {
         let checked = &self.following.checked;
         Some(checked.best_line()).filter(|it| it.rounds > 0 && it.rounds != checked.line().rounds)
     }
@@ -255,17 +313,12 @@ impl Owner {
         mut more: Vec<Batch>,
         waiting: Duration,
     ) -> impl Future<Output = Result<Founded, Error>> + use<> {
-        let all =
-            Vec::from_iter(
-                line.regions
-                    .iter()
-                    .enumerate()
-                    .map(|(place, region)| NewRegion {
-                        name: self.region_name(line, place),
-                        root: (region.root.circuit().clone(), region.depth.clone()),
-                        more: std::mem::take(&mut more),
-                    }),
-            );
+        let new = |(place, region): (_, &Arc<Region>)| NewRegion {
+            name: self.region_name(line, place),
+            content: Content::Root(region.root.circuit().clone(), region.depth.clone()),
+            more: std::mem::take(&mut more),
+        };
+        let all = line.regions.iter().enumerate().map(new).collect();
         self.founder().found_all(all, waiting)
     }
 
@@ -313,13 +366,38 @@ impl Owner {
         round.new = line.regions.iter().zip(founded).map(list).collect();
         let terms = round.terms.clone();
         self.save_draft(&line, &round).await;
-        self.commit_round(round.clone()).await?;
+        *self.proposed.lock() = Some((line, round));
+        self.commit_proposed().await?;
+        Ok(terms)
+    }
+
+    async fn commit_proposed(&self) -> Result<(), Refusal> {
+        let Some(round) = self.proposed.lock().as_ref().map(|it| it.1.clone()) else {
+            return Ok(());
+        };
+        self.commit_round(round).await?;
+        let (line, round) = self.proposed.lock().take().expect("it was just there");
         self.committed.lock().push(round);
         let (name, regions) = (&self.following.checked.name, line.regions.len());
         tracing::debug!(name, number = line.rounds, regions, "a round is committed");
         self.rounds.store(line.rounds, Relaxed);
         self.following.adopt(line);
-        Ok(terms)
+        Ok(())
+    }
+
+    /// Waits for control's word on a round that the cutoff has overtaken. Workers may have searched it all along.
+    pub(crate) async fn finish_commit(&self) -> Result<(), Refusal> {
+        if self.proposed.lock().is_some() {
+            let (symptom, mut late) = (
+                self.searched().symptom,
+                LateGain::new(self.unsettled.clone()),
+            );
+            self.commit_proposed().await?;
+            self.searched.lock().symptom = symptom;
+            self.collect_left(&mut late);
+            late.stop().await;
+        }
+        Ok(())
     }
 
     /// The search may end while this waits. Control is blamed for that only once it is overdue.

@@ -205,13 +205,14 @@ fn a_result_waits_for_diffs_that_only_absent_holders_have() {
 }
 
 #[test]
-fn a_result_waits_for_the_absent_holders_of_an_earlier_round() {
+fn a_result_waits_for_the_absent_holders_of_a_round_that_was_due_to_end() {
     run(1, NODES, async |script| {
         let (script, first) = begin(script, 2, 120.0).await?;
         cancel(&script, first[0], &[0]).await?;
         confirm_apart(&script, first[0], 4).await?;
-        let second = in_round(&script, 2).await;
-        cancel(&script, second[1], &[4]).await?;
+        let until_ms = script.until(|_| true).await.rounds[0].terms.until_ms;
+        sleep_until(script.client.control().instant_of(until_ms + 20_000)).await;
+        cancel(&script, first[1], &[4]).await?;
         assert_eq!(expect_postponed(&script).await?.after.two_qubit, 36);
         script.part(&[]);
         expect_final(&script, 34).await
@@ -227,7 +228,7 @@ async fn confirm_as_the_round_ends(script: &Script, group: GroupId) -> Result<u6
 }
 
 #[test]
-fn a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends() {
+fn a_result_weighs_an_overdue_round_whose_holders_are_back_as_the_search_ends() {
     for before_ms in [1_500, 700, 100] {
         run_repairing_after(NO_REPAIR, (1, NODES), async move |script| {
             let (script, first) = begin(script, 2, 45.0).await?;
@@ -240,11 +241,11 @@ fn a_result_weighs_an_earlier_round_whose_holders_are_back_as_the_search_ends() 
 }
 
 #[test]
-fn a_successor_weighs_an_earlier_round_whose_holders_are_back() {
+fn a_successor_weighs_an_overdue_round_whose_holders_are_back() {
     run_repairing_after(NO_REPAIR, (1, NODES), async |script| {
         let (script, first) = begin(script, 2, 140.0).await?;
         confirm_as_the_round_ends(&script, first[0]).await?;
-        in_round(&script, 3).await;
+        sleep(seconds(40.0)).await;
         script.part(&[script.owner().await?]);
         sleep(seconds(12.0)).await;
         script.part(&[]);

@@ -1,4 +1,4 @@
-//! A final result has the gain of every saved diff, or says that it may not.
+//! A final result has the gain of every saved diff.
 
 use anyhow::Result;
 use regraft_control::Circuit;
@@ -91,7 +91,7 @@ fn diffs_that_are_saved_while_their_steward_is_silent_at_the_end_are_in_the_resu
             run(1, 12, async move |script| {
                 let result = save_at_the_end(&script, time_s, [silent, 0]).await?;
                 assert!(has_gained(&result), "{time_s}, {silent:?}: {result:?}");
-                assert!(time_s < 60.0 || !result.incomplete, "{silent:?}");
+                assert!(!result.incomplete, "{silent:?}");
                 Ok(())
             });
         }
@@ -105,20 +105,4 @@ fn a_result_waits_for_the_diffs_of_a_group_that_has_lost_its_majority() {
         assert!(has_gained(&result) && !result.incomplete, "{result:?}");
         Ok(())
     });
-}
-
-#[test]
-#[cfg(debug_assertions)]
-fn a_result_says_that_it_may_lack_diffs_that_no_steward_has_weighed() {
-    use regraft_store::planted::{Bug, plant};
-
-    plant(Some(Bug::DropSelections));
-    run(1, 12, async |script| {
-        let result = save_at_the_end(&script, 10.0, [0, 0]).await?;
-        assert!(!has_gained(&result) && result.incomplete, "{result:?}");
-        let remarks = script.fetch().await?.remarks().concat();
-        assert!(remarks.contains("may lack saved gain"), "{remarks}");
-        Ok(())
-    });
-    plant(None);
 }

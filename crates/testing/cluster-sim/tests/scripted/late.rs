@@ -1,20 +1,40 @@
-//! Gain that a region saves beyond the pick that the next round is cut from.
+//! Gain that a region saves while its round ends.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::Result;
 use regraft_control::Stage;
 use regraft_diff::{GateId, Placed};
-use regraft_store::{Batch, GroupId, Request};
+use regraft_store::{Batch, GroupId, Refusal, Request};
 use tokio::time::{sleep, sleep_until};
 
+use crate::losses::{lose, run_apart};
 use crate::pairs::{begin, cancel, cancellation, end, expect_reported, in_round, save};
 use crate::script::{JOB, Script, run, seconds};
 
 /// An owner of a long job looks this seldom, and then reports.
 const SOON: Duration = Duration::from_secs(8);
 
-/// Pauses the owner once it has cut the next round, which it has yet to commit. Returns its node.
+/// Runs `script` with so many seeds for which the first round takes its last diffs. With others they are refused.
+fn run_in_time(seeds: usize, script: impl AsyncFn(Script) -> Result<()> + Copy + 'static) {
+    thread_local!(static IS_REFUSED: Cell<bool> = const { Cell::new(false) });
+    let is_in_time = |&seed: &u64| {
+        run(seed, 5, async move |it| match script(it).await {
+            Err(cause)
+                if cause.downcast_ref() == Some(&regraft_node::Error::from(Refusal::Halted)) =>
+            {
+                IS_REFUSED.set(true);
+                Ok(())
+            }
+            outcome => outcome,
+        });
+        !IS_REFUSED.take()
+    };
+    assert_eq!((1..60).filter(is_in_time).take(seeds).count(), seeds);
+}
+
+/// Pauses the owner once it has room for the next round, and is about to halt the first. Returns its node.
 async fn pause_in_the_cut(script: &Script) -> Result<usize> {
     let (control, owner) = (script.client.control(), script.owner().await?);
     let (job, circuit) = (control.job(JOB).await?.0, script.until(|_| true).await);
@@ -28,7 +48,8 @@ async fn pause_in_the_cut(script: &Script) -> Result<usize> {
     Ok(owner)
 }
 
-/// Saves `diffs` in their groups of the first round, while the second is being cut. Returns the groups of that.
+/// Saves `diffs` in their groups of the first round, at the last moment at which those take any. Returns the groups of
+/// the second.
 async fn save_in_the_cut(script: &Script, diffs: &[(GroupId, Placed)]) -> Result<Vec<GroupId>> {
     let mut batches = Vec::new();
     for (group, diff) in diffs {
@@ -66,34 +87,32 @@ fn around(inner: &Placed) -> Placed {
 
 #[test]
 fn the_next_round_gets_the_diffs_that_were_confirmed_during_its_cut() {
-    for seed in 1..=4 {
-        run(seed, 5, async |script| {
-            let (script, first) = begin(script, 2, 120.0).await?;
-            let picked = cancellation(&script, first[0], 1).await?;
-            save(&script, first[0], std::slice::from_ref(&picked)).await?;
-            expect_reported(&script, 38, SOON).await;
-            // Children of a picked diff and of a late one, and diffs that come to either side of the new seam.
-            let late = cancellation(&script, first[1], 15).await?;
-            let diffs = [
-                (first[0], around(&picked)),
-                (first[1], cancellation(&script, first[1], 0).await?),
-                (first[1], late.clone()),
-                (first[1], around(&late)),
-            ];
-            let second = save_in_the_cut(&script, &diffs).await?;
-            assert_eq!(start_of(&script, 2).await, 38, "no diff is late");
-            cancel(&script, second[0], &[8]).await?;
-            expect_reported(&script, 28, SOON).await;
-            assert_eq!(script.gained().await.rounds.len(), 2);
-            assert_eq!(end(&script).await?, (28, false));
-            Ok(())
-        });
-    }
+    run_in_time(4, async |script| {
+        let (script, first) = begin(script, 2, 120.0).await?;
+        let picked = cancellation(&script, first[0], 1).await?;
+        save(&script, first[0], std::slice::from_ref(&picked)).await?;
+        expect_reported(&script, 38, SOON).await;
+        // Children of a picked diff and of a late one, and diffs that come to either side of the new seam.
+        let late = cancellation(&script, first[1], 15).await?;
+        let diffs = [
+            (first[0], around(&picked)),
+            (first[1], cancellation(&script, first[1], 0).await?),
+            (first[1], late.clone()),
+            (first[1], around(&late)),
+        ];
+        let second = save_in_the_cut(&script, &diffs).await?;
+        assert_eq!(start_of(&script, 2).await, 30);
+        cancel(&script, second[0], &[8]).await?;
+        expect_reported(&script, 28, SOON).await;
+        assert_eq!(script.gained().await.rounds.len(), 2);
+        assert_eq!(end(&script).await?, (28, false));
+        Ok(())
+    });
 }
 
 #[test]
-fn a_successor_carries_on_the_late_diffs_that_the_maker_of_its_round_has_not() {
-    run(1, 5, async |script| {
+fn a_successor_has_the_last_diffs_of_a_round_though_its_maker_could_not_check_them() {
+    run_in_time(1, async |script| {
         let (script, first) = begin(script, 2, 120.0).await?;
         let (owner, late) = (
             script.owner().await?,
@@ -110,8 +129,8 @@ fn a_successor_carries_on_the_late_diffs_that_the_maker_of_its_round_has_not() {
 }
 
 #[test]
-fn a_diff_that_is_not_weighed_in_time_for_a_cut_is_carried_on() {
-    run(1, 5, async |script| {
+fn a_cut_waits_for_a_diff_whose_steward_is_silent() {
+    run_in_time(1, async |script| {
         let (script, first) = begin(script, 2, 120.0).await?;
         let (group, replicas) = (
             script.client.locate(first[0]).await?,
@@ -127,7 +146,7 @@ fn a_diff_that_is_not_weighed_in_time_for_a_cut_is_carried_on() {
             .await?;
         script.set_paused(&[owner], false);
         let second = in_round(&script, 2).await;
-        assert_eq!(start_of(&script, 2).await, 40, "the diff is not late");
+        assert_eq!(start_of(&script, 2).await, 38);
         cancel(&script, second[1], &[0]).await?;
         expect_reported(&script, 36, 2 * SOON).await;
         assert_eq!(end(&script).await?, (36, false));
@@ -135,10 +154,10 @@ fn a_diff_that_is_not_weighed_in_time_for_a_cut_is_carried_on() {
     });
 }
 
-/// The second round cannot take these `late` diffs, by their regions and places, once its pick has cancelled the
-/// second and third gate. They leave so many `gates`.
-fn expect_a_round_from_the_first(late: &'static [(usize, u32)], gates: i64) {
-    run(1, 5, async move |script| {
+/// No region of a round that was cut from a pick of the second and third gate could take these `late` diffs, by
+/// their regions and places.
+fn expect_them_in_the_cut(late: &'static [(usize, u32)]) {
+    run_in_time(1, async move |script| {
         let (script, first) = begin(script, 2, 120.0).await?;
         cancel(&script, first[0], &[1]).await?;
         expect_reported(&script, 38, SOON).await;
@@ -149,92 +168,92 @@ fn expect_a_round_from_the_first(late: &'static [(usize, u32)], gates: i64) {
                 cancellation(&script, first[region], at).await?,
             ));
         }
-        save_in_the_cut(&script, &diffs).await?;
-        let third = in_round(&script, 3).await;
-        assert_eq!(script.gained().await.rounds[2].parent, Some(1));
-        assert_eq!(start_of(&script, 3).await, gates);
-        cancel(&script, third[0], &[0]).await?;
-        expect_reported(&script, gates - 2, SOON).await;
+        let second = save_in_the_cut(&script, &diffs).await?;
+        cancel(&script, second[0], &[0, 2]).await?;
+        expect_reported(&script, 32, SOON).await;
         // Its successor must find the way too.
         script.set_paused(&[script.owner().await?], true);
-        cancel(&script, third[1], &[0]).await?;
-        expect_reported(&script, gates - 4, 2 * SOON).await;
-        assert_eq!(end(&script).await?, (gates - 4, false));
-        Ok(())
-    });
-}
-
-/// The first region keeps 18 gates, and the new seam comes after 26.
-const ACROSS_THE_SEAM: (usize, u32) = (1, 7);
-
-#[test]
-fn the_search_goes_back_for_a_late_diff_that_lies_across_a_new_seam() {
-    expect_a_round_from_the_first(&[ACROSS_THE_SEAM], 36);
-}
-
-#[test]
-fn the_search_goes_back_for_late_diffs_that_evict_a_picked_one() {
-    expect_a_round_from_the_first(&[(0, 0), (0, 2)], 36);
-}
-
-#[test]
-#[should_panic(expected = "are reported, not 32")]
-fn known_issue_a_late_diff_across_a_new_seam_is_left_out_once_the_next_round_gains_more() {
-    run(1, 5, async |script| {
-        let (script, first) = begin(script, 2, 120.0).await?;
-        cancel(&script, first[0], &[1]).await?;
-        let (group, at) = (first[ACROSS_THE_SEAM.0], ACROSS_THE_SEAM.1);
-        let late = cancellation(&script, group, at).await?;
-        let second = save_in_the_cut(&script, &[(group, late)]).await?;
-        cancel(&script, second[0], &[0, 2]).await?;
-        expect_reported(&script, 32, 3 * SOON).await;
+        cancel(&script, second[1], &[0]).await?;
+        expect_reported(&script, 30, 2 * SOON).await;
+        assert_eq!(end(&script).await?, (30, false));
         Ok(())
     });
 }
 
 #[test]
-fn a_diff_whose_holders_are_back_only_after_later_rounds_is_carried_on() {
-    for rounds in [2, 3] {
-        run(1, 9, async move |script| {
-            let (script, first) = begin(script, 2, 240.0).await?;
-            let (owner, mut replicas) = (script.owner().await?, script.replicas(first[0]).await?);
-            replicas.sort_by_key(|&it| it == owner);
-            let (holders, others) = replicas.split_at(3);
+fn a_late_diff_across_a_new_seam_counts_though_the_next_round_gains_more() {
+    // The first region would keep 18 gates, and the new seam come after 26.
+    expect_them_in_the_cut(&[(1, 7)]);
+}
+
+#[test]
+fn late_diffs_that_evict_a_picked_one_count_though_the_next_round_gains_more() {
+    expect_them_in_the_cut(&[(0, 0), (0, 2)]);
+}
+
+#[test]
+fn a_round_is_searched_on_and_not_cut_until_its_holders_are_back() {
+    run(1, 9, async move |script| {
+        let (script, first) = begin(script, 2, 240.0).await?;
+        let (owner, mut replicas) = (script.owner().await?, script.replicas(first[0]).await?);
+        replicas.sort_by_key(|&it| it == owner);
+        let (holders, others) = replicas.split_at(3);
+        let late = cancellation(&script, first[0], 4).await?;
+        let (group, batch) = (
+            script.client.locate(first[0]).await?,
+            Batch::of_diffs([&late], |_| false).remove(0),
+        );
+        script.part(&[others, &[owner]].concat());
+        // A try at a replica that is cut off would arrive once the client reaches that again.
+        let (holder, save) = (
+            format!("n{}", holders[0]).parse().unwrap(),
+            Request::Save(batch),
+        );
+        script.client.ask(&holder, group.id, save).await?;
+        script.set_paused(holders, true);
+        // Nothing that they have sent must arrive after all.
+        script.part(holders);
+
+        let until_ms = script.until(|_| true).await.rounds[0].terms.until_ms;
+        sleep_until(script.client.control().instant_of(until_ms + 40_000)).await;
+        cancel(&script, first[0], &[0]).await?;
+        expect_reported(&script, 38, SOON).await;
+        assert_eq!(script.gained().await.rounds.len(), 1);
+        script.part(&[]);
+        script.set_paused(holders, false);
+        assert_eq!(start_of(&script, 2).await, 36);
+        assert_eq!(end(&script).await?, (36, false));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_diff_of_a_region_that_was_left_for_lack_of_any_replica_is_carried_on() {
+    for has_successor in [false, true] {
+        run_apart(12, async move |script| {
+            let (script, first) = begin(script, 1, 200.0).await?;
+            cancel(&script, first[0], &[0]).await?;
+            let holders = script.replicas(first[0]).await?;
             let late = cancellation(&script, first[0], 4).await?;
-            let (group, batch) = (
-                script.client.locate(first[0]).await?,
-                Batch::of_diffs([&late], |_| false).remove(0),
-            );
-            script.part(&[others, &[owner]].concat());
-            // A try at a replica that is cut off would arrive once the client reaches that again.
-            let (holder, save) = (
-                format!("n{}", holders[0]).parse().unwrap(),
-                Request::Save(batch),
-            );
-            script.client.ask(&holder, group.id, save).await?;
-            script.set_paused(holders, true);
-            // Nothing that they have sent must arrive after all.
-            script.part(holders);
-
-            let mut gates = 40;
-            for number in 2..=rounds {
-                let regions = in_round(&script, number).await;
-                assert_eq!(
-                    start_of(&script, number).await,
-                    gates,
-                    "the diff is not late"
-                );
-                cancel(&script, regions[0], &[0]).await?;
-                gates -= 2;
-                expect_reported(&script, gates, SOON).await;
-            }
-            // Its group has gone to rest by then.
+            lose(&script, first[0]).await?;
+            // Its owner does not hear of this one.
+            let owner = script.owner().await?;
+            script.set_paused(&[owner], true);
+            script.set_paused(&holders, false);
+            save(&script, first[0], &[late]).await?;
+            script.set_paused(&holders, true);
+            script.part(&holders);
+            script.set_paused(&[owner], false);
+            let second = in_round(&script, 2).await;
+            assert_eq!(start_of(&script, 2).await, 38, "the diff is not late");
+            cancel(&script, second[0], &[10, 12]).await?;
+            expect_reported(&script, 34, SOON).await;
             sleep(seconds(10.0)).await;
             script.part(&[]);
-            script.set_paused(holders, false);
-            expect_reported(&script, gates - 2, 3 * SOON).await;
-            assert_eq!(script.gained().await.rounds.len(), rounds);
-            assert_eq!(end(&script).await?, (gates - 2, false));
+            script.set_paused(&[owner], has_successor);
+            script.set_paused(&holders, false);
+            expect_reported(&script, 32, 4 * SOON).await;
+            assert_eq!(end(&script).await?, (32, false));
             Ok(())
         });
     }

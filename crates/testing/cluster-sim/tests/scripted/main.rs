@@ -1,6 +1,7 @@
 //! Simulated clusters in which a chosen fault strikes at a chosen moment.
 
 mod absences;
+mod closing;
 mod cuts;
 mod deadlines;
 mod deletions;

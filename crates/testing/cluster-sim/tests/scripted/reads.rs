@@ -168,7 +168,7 @@ fn a_read_without_control_does_not_beat_the_final_result() {
         remote::stop(&script.client, JOB).await?;
         let result = script.fetch().await?.circuits.remove(0);
         let [before, after] = [result.before, result.after].map(|it| it.cost());
-        assert!(saved.cost < after, "the result has all that was saved");
+        assert!(after <= saved.cost && !result.stale, "{result:?}");
         for shown in [running, without_control().await?] {
             assert!(shown.is_stale && after <= shown.cost.unwrap_or(before));
         }

@@ -24,6 +24,8 @@ use crate::remote::survey::Entry;
 
 /// The first pause before an owner is asked again. Each is twice the last, since an answer costs it a copy.
 const ASKING_GAP: Duration = Duration::from_millis(250);
+/// How long an owner has to give a better result than a stored one that will do.
+const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What an unfinished `circuit` has so far: what its owner saves when it is asked, or has saved at its
 /// end. Also brings its `notes` up to date, so they may show that it has finished.
@@ -102,7 +104,12 @@ impl Fetch<'_> {
         let (circuit, mut now) = ((CircuitId { job, place }, &group), entry.clone());
         self.file(entry)?;
 
-        let mut answer = best_so_far(self.client, circuit, (shown, &mut now.notes)).await;
+        let stored = shown.stored(&now.notes);
+        let asking = best_so_far(self.client, circuit, (shown, &mut now.notes));
+        let mut answer = match stored {
+            Some(copy) => timeout(OWNER_PATIENCE, asking).await.unwrap_or(Ok(copy)),
+            None => asking.await,
+        };
         if let (None, Some(owner), Ok(copy)) = (decided, &now.notes.owner, &answer)
             && !copy.is_last
         {

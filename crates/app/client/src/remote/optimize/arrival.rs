@@ -4,6 +4,7 @@
 //!             Near        Late              Overdue       Over
 //! ending      ── control tells of it ─▶ download ─▶ wins at any time
 //! owner                    ask ─▶ download ───┤ wins
+//! stored copy                                 ├ download ─▶ wins
 //! stand-in     lower ─▶ follow the groups ────┤ wins if no step back,  ┤ or else here
 //! failure     ── control tells of it ─▶ follow the groups to the reported best ─▶ wins at any time
 //! ```
@@ -186,7 +187,16 @@ impl<'a> Race<'a> {
             let mut notes = Notes::from_iter(group.notes().await?);
             let notes = notes.circuits.entry(circuit.place).or_default();
             self.notes.lock().clone_from(notes);
-            let best = best_so_far(&upload.client, (circuit, group), (self.shown(), notes)).await;
+            let (shown, overdue) = (
+                self.shown(),
+                self.until(|it| it.urgency >= Urgency::Overdue),
+            );
+            let stored = shown.stored(notes);
+            let best = tokio::select! {
+                biased;
+                _ = overdue, if stored.is_some() => Ok(stored.expect("it was just there")),
+                best = best_so_far(&upload.client, (circuit, group), (shown, notes)) => best,
+            };
             let left = notes
                 .best
                 .filter(|_| matches!(self.progress().holdup, Some(Holdup::Absent(_))));

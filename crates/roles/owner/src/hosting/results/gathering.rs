@@ -1,19 +1,25 @@
-//! No result is final, and none is called lost, while an absent holder may have saved diffs that it lacks.
-//!
-//! ```text
-//! a group is not weighed ─▶ control ─┬─ awaits holders ─▶ save a copy ─▶ postponed, after the deadline
-//!                                    ├─ has awaited some ─▶ weigh and check all, with no cutoff ─▶ the result
-//!                                    └─ knows of none ─▶ most replicas answer ─▶ the result
-//! ```
+//! Carries out a [closing](super::closing). No result is final, and none is called lost, while any holder may have
+//! saved diffs that it lacks.
 
+use std::time::Duration;
+
+use anyhow::bail;
 use regraft_control::Refusal;
-use regraft_store::GroupId;
+use regraft_runtime::time::Instant;
 use tokio::time::{sleep, timeout};
 
-use super::{LAST_LOOK, Work};
+use super::Work;
+use super::closing::{Closing, Findings, Step};
+use crate::following::COUNTS_PATIENCE;
 use crate::hosting::postponing::{Absences, Postponed};
-use crate::hosting::tenure::Tenure;
+use crate::hosting::tenure::{NodeFault, Tenure};
+use crate::hosting::troubles::is_trouble;
 use crate::owner::RETRY;
+
+/// The round trips that control may take to answer with no fault.
+const CONTROL_TRIPS: u32 = 3;
+/// A clock that is off by more has jumped, and control has so long to say so.
+const CLOCK_DOUBT: Duration = Duration::from_secs(5);
 
 impl Work {
     /// Asks control, and takes note of what is lost.
@@ -32,89 +38,133 @@ impl Work {
         }
     }
 
-    /// Returns once no absent holder can have more of the groups that are not weighed.
-    async fn hear_holders(&self, tenure: &Tenure) -> anyhow::Result<()> {
-        let mut has_waited = false;
+    /// Returns once the last result may be written.
+    pub(super) async fn close(&self, tenure: &Tenure) -> anyhow::Result<()> {
+        self.confirm_time(tenure).await?;
+        let mut closing = Closing::default();
         loop {
-            let absences = self.absences(tenure).await?;
-            let mut groups = Vec::from_iter(self.owner.unweighed_groups());
-            let awaited = absences.awaited(groups.iter().copied());
-            groups.retain(|it| !self.following.gone.lock().contains(it));
-            if !awaited.is_empty() || !self.owner.hears_majorities(&groups).await {
-                self.note_lack();
-                if !has_waited && self.lack.lock().is_some() {
-                    // A copy from during the search does not tell of that.
-                    *self.saved.lock().await = None;
-                }
-                self.offer_copy(tenure).await;
-                *self.lack.lock() = None;
-                tenure.postpone_if_due(awaited)?;
-                has_waited = true;
-                sleep(2 * RETRY).await;
-                continue;
-            }
-            if !has_waited && !groups.iter().any(|it| absences.0.contains_key(it)) {
-                return Ok(());
-            }
-            tokio::select! {
+            let mut is_unvouched = false;
+            let gathered = tokio::select! {
                 biased;
-                () = self.owner.gather(&groups) => return Ok(()),
-                () = self.await_staleness(&groups) => return Ok(()),
-                changed = self.await_change(tenure, &absences) => changed?,
+                gathered = self.owner.gather() => gathered,
+                watched = self.watch(tenure, &mut closing) => {
+                    is_unvouched = watched?;
+                    Ok(())
+                }
+            };
+            *self.lack.lock() = None;
+            match gathered {
+                Ok(()) => self.confirm(tenure).await?,
+                Err(cause) if is_trouble(&cause) || !tenure.time_left().is_zero() => {
+                    self.offer_copy(tenure).await;
+                    return Err(match is_trouble(&cause) {
+                        true => cause,
+                        false => cause.context(NodeFault::Check),
+                    });
+                }
+                // No owner would fare better.
+                Err(cause) => {
+                    let name = &self.following.checked.name;
+                    tenure.warn(format!(
+                        "{name}: a part of its search is refused: {cause:#}"
+                    ));
+                    is_unvouched = true;
+                }
+            }
+            if is_unvouched || self.owner.ungathered_groups().is_empty() {
+                return Ok(());
             }
         }
     }
 
-    /// Has a copy say why it has no gain or is worse than the reported best, if so.
-    fn note_lack(&self) {
+    /// A halt is for good. So a search that has ended all at once asks control for the time, and is left to the next
+    /// owner if this machine's clock has only jumped.
+    async fn confirm_time(&self, tenure: &Tenure) -> Result<(), Refusal> {
+        let is_early =
+            || self.owner.searched().early_end.is_none() && tenure.time_to_search() > CLOCK_DOUBT;
+        if tenure.moments.borrow().cutoff + CLOCK_DOUBT <= Instant::now() {
+            let _goes_by_its_own_clock = timeout(CLOCK_DOUBT, tenure.absences()).await;
+        }
+        if is_early() {
+            Err(Refusal::Superseded)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes the steps of `closing` while the regions are gathered. It returns if that must begin anew, since one is
+    /// gone, or tells that it cannot be done.
+    async fn watch(&self, tenure: &Tenure, closing: &mut Closing) -> anyhow::Result<bool> {
+        let (gone, mut has_told) = (self.following.gone.lock().len(), false);
+        loop {
+            sleep(2 * RETRY).await;
+            let found = self.find(tenure).await?;
+            if self.following.gone.lock().len() > gone {
+                return Ok(false);
+            }
+            match closing.step(tenure.now_ms(), tenure.due_ms(), found) {
+                Step::Gather => {}
+                Step::Store { are_away: false } => self.offer_copy(tenure).await,
+                Step::Store { are_away: true } => self.tell_of_absence(tenure, &mut has_told).await,
+                Step::Postpone(groups) => {
+                    self.tell_of_absence(tenure, &mut has_told).await;
+                    bail!(Postponed(groups));
+                }
+                Step::GiveBack => {
+                    self.offer_copy(tenure).await;
+                    bail!(NodeFault::Weighing);
+                }
+                Step::WriteUnvouched => return Ok(true),
+            }
+        }
+    }
+
+    async fn find(&self, tenure: &Tenure) -> Result<Findings, Refusal> {
+        let patience = COUNTS_PATIENCE + CONTROL_TRIPS * tenure.distance();
+        let absences = timeout(patience, self.absences(tenure)).await.ok();
+        let groups = self.owner.ungathered_groups();
+        let awaited = (absences.transpose()?).map_or_else(Vec::new, |it| it.awaited(groups));
+        let is_late = tenure.moments.borrow().cutoff <= Instant::now();
+        let attendance = match is_late && awaited.is_empty() {
+            true => self.owner.attendance().await,
+            false => None,
+        };
+        let checked = &self.following.checked;
+        Ok(Findings {
+            awaited,
+            attendance,
+            checked: (checked.cost(), checked.proof_writer.steps()),
+            has_copy: !self.saved.try_lock().is_ok_and(|it| it.is_none()),
+            lag: self.following.capacity.lag(),
+        })
+    }
+
+    /// Stores a copy, which says why it has no gain or is worse than the reported best, if so.
+    async fn tell_of_absence(&self, tenure: &Tenure, has_told: &mut bool) {
         let is_worse = self.accepted().is_some_and(|it| !self.is_at_hand(&it));
         if is_worse || !self.following.has_found_gain() {
             *self.lack.lock() = Some("a part of its search is on nodes that are away".into());
-        }
-    }
-
-    /// Control awaits nobody for a stale group, so nothing else would end the wait. The result is `incomplete`.
-    async fn await_staleness(&self, groups: &[GroupId]) {
-        loop {
-            sleep(4 * RETRY).await;
-            if self.owner.hears_stale_majority(groups).await {
-                return;
+            if !std::mem::replace(has_told, true) {
+                // A copy from during the search does not tell of that.
+                *self.saved.lock().await = None;
             }
         }
+        self.offer_copy(tenure).await;
+        *self.lack.lock() = None;
     }
 
-    async fn await_change(&self, tenure: &Tenure, known: &Absences) -> Result<(), Refusal> {
-        loop {
-            sleep(4 * RETRY).await;
-            if tenure.absences().await?.0 != known.0 {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Does [`Work::hear_holders`]. While control is silent, it is enough that all replicas vouch for the regions.
-    pub(super) async fn await_holders(&self, tenure: &Tenure) -> anyhow::Result<()> {
-        let without_control = async {
-            loop {
-                sleep(RETRY).await;
-                let is_silent = timeout(RETRY, tenure.absences()).await.is_err();
-                if is_silent && self.owner.complete(LAST_LOOK.1).await {
-                    return;
-                }
-            }
-        };
-        let may_do = self.owner.searched().is_open() && self.owner.unsettled_groups().is_empty();
-        tokio::select! {
+    /// Hears from control what is lost, and whether a gathered group has gone on elsewhere. If none has moved, a
+    /// silent control is not waited for: it would replace an owner that it does not hear.
+    async fn confirm(&self, tenure: &Tenure) -> Result<(), Refusal> {
+        let is_needed = self.following.has_moved_seats() || !self.dossier.brief.absences.is_empty();
+        let silence = sleep(RETRY + CONTROL_TRIPS * tenure.distance());
+        let absences = tokio::select! {
             biased;
-            outcome = self.hear_holders(tenure) => outcome,
-            () = without_control, if may_do => Ok(()),
-        }
-    }
-
-    /// Finds out whether the result must tell of a loss.
-    pub(super) async fn note_losses(&self, tenure: &Tenure) -> Result<(), Refusal> {
-        if self.owner.has_moved_seats() || !self.dossier.brief.absences.is_empty() {
-            self.absences(tenure).await?;
+            absences = self.absences(tenure) => absences?,
+            () = silence, if !is_needed => return Ok(()),
+        };
+        for &group in absences.0.keys() {
+            self.owner.confirm_seats(group).await;
         }
         Ok(())
     }

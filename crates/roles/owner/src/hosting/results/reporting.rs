@@ -100,7 +100,8 @@ impl Work {
         }
     }
 
-    /// Tells control of each better cost that can be written, at a bounded rate, until the search ends.
+    /// Tells control of each better cost that can be written, at a bounded rate, until the search ends. Once the deadline
+    /// is near it stores a copy of each first, so that the reported best can be fetched without this owner.
     pub(super) async fn report_gains(self: Arc<Self>, tenure: Arc<Tenure>) -> anyhow::Result<()> {
         let Following {
             client,
@@ -109,28 +110,52 @@ impl Work {
             ..
         } = &self.following;
         let (mut appraised, mut reported) = (checked.input_cost, self.accepted().map(|it| it.cost));
+        let mut has_copied = false;
         loop {
-            self.unless_hastened(sleep(self.report_gap())).await;
+            let gap = match tenure.time_to_copy() {
+                left if left.is_zero() => self.report_gap(),
+                left => left.min(self.report_gap()),
+            };
+            self.unless_hastened(sleep(gap)).await;
+            let is_near = || tenure.time_to_copy().is_zero() && !checked.original().is_piece;
+            let owes_copy = || is_near() && !has_copied && checked.cost() < checked.input_cost;
             // What is carried is checked before the first round, without which it cannot be reported.
-            if checked.cost() == appraised || checked.line().rounds == 0 {
+            if checked.cost() == appraised && !owes_copy() || checked.line().rounds == 0 {
                 continue;
             }
-            let turn = self.unless_hastened(tenure.node.appraiser.lock()).await;
-            if tenure.moments.borrow().search_end <= Instant::now() {
+            let turn = tokio::select! {
+                biased;
+                () = sleep(tenure.time_to_copy()), if !has_copied => None,
+                turn = self.unless_hastened(tenure.node.appraiser.lock()) => turn,
+            };
+            // A later copy would only hold up the final result.
+            let writing = Duration::from_millis(self.writing_ms()) * u32::from(is_near());
+            if tenure.moments.borrow().search_end <= Instant::now() + writing {
                 return Ok(());
             }
+            let (is_near, owes_copy) = (is_near(), owes_copy());
             appraised = checked.cost();
             let (began, best) = capacity
                 .compute(checked.size(), || (Instant::now(), checked.appraise()))
                 .await;
             let took = began.elapsed();
             let best = best?.filter(|best| reported.is_none_or(|it| best.cost < it));
-            reported = best.as_ref().map(|it| it.cost).or(reported);
-            let needs_copy = best.is_some() && self.is_sole_holder.load(Relaxed);
+            let needs_copy =
+                owes_copy || best.is_some() && (is_near || self.is_sole_holder.load(Relaxed));
+            has_copied |= is_near;
             let tell = async {
-                while needs_copy && self.save_copy(&tenure).await.is_err() {
-                    sleep(self.report_gap()).await;
+                let mut best = best;
+                if needs_copy {
+                    let copy = loop {
+                        match self.save_copy(&tenure).await {
+                            Ok(copy) => break copy,
+                            Err(_) => sleep(self.report_gap()).await,
+                        }
+                    };
+                    // More gain may be spelt in more gates.
+                    best.take_if(|it| it.cost < copy.cost);
                 }
+                reported = best.as_ref().map(|it| it.cost).or(reported);
                 if let Some(best) = best {
                     commit(client, Command::Improve(tenure.fence, best.clone())).await?;
                     *self.accepted.lock() = Some(best);
@@ -146,7 +171,8 @@ impl Work {
             };
             tokio::join!(tell, rest).0?;
             if needs_copy {
-                sleep(Duration::from_millis(self.staging.job_ms() / COPYING_PART)).await;
+                let pause = Duration::from_millis(self.staging.job_ms() / COPYING_PART);
+                self.unless_hastened(sleep(pause)).await;
             }
         }
     }

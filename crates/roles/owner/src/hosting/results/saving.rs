@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
+use regraft_circuit::Cost;
 use regraft_files::Staged;
 use regraft_job::patience::Patience;
-use regraft_job::stored::{Attachments, FileGroup, Notes, ResultManifest, SavedResult, attachment};
+use regraft_job::stored::{Attachments, FileGroup, Note, ResultManifest, SavedResult, attachment};
 use regraft_report::{Part, Sample, StopReason};
 use regraft_runtime::sync::Mutex;
 use regraft_store::Wire;
@@ -22,7 +23,7 @@ use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{NodeFault, Tenure};
 use crate::owner::RETRY;
 use crate::pace::overhead;
-use crate::{Following, Pair, Picks, attachments_of, is_ample};
+use crate::{Following, Original, Pair, Picks, attachments_of, is_ample};
 
 impl Work {
     /// Saves the checked best as a result that is not final, unless that is saved already.
@@ -52,10 +53,20 @@ impl Work {
             .unwrap_or(own)
     }
 
-    /// That of any owner, which may have saved it since this one began.
-    pub(super) async fn cheapest_copy(&self, tenure: &Tenure) -> Option<SavedResult> {
-        let mut notes = Notes::from_iter(self.dossier.files.notes().await.unwrap_or_default());
-        notes.circuits.remove(&tenure.fence.circuit.place)?.best
+    /// The cheapest true copy below `limit`, which anyone may have saved since this owner began.
+    pub(super) async fn cheapest_copy(
+        &self,
+        tenure: &Tenure,
+        limit: Cost,
+    ) -> anyhow::Result<Option<SavedResult>> {
+        let mut notes = self.dossier.files.notes().await.unwrap_or_default();
+        let place = tenure.fence.circuit.place;
+        notes.extend(self.dossier.inherited.map(|it| Note::Result(place, it)));
+        tenure.checked_copy(self.subject(), notes, limit).await
+    }
+
+    fn subject(&self) -> (&Dossier, &Original) {
+        (&self.dossier, self.following.checked.original())
     }
 
     /// Makes a `copy` from before this owner the last result, since it has nothing as cheap.
@@ -86,12 +97,11 @@ impl Work {
         };
         let saved = tenure.insist(save).await;
         let saved = saved.context("its result could not be saved")?;
-        tenure.or_cheaper_copy(files, saved).await
+        tenure.or_cheaper_copy(self.subject(), saved).await
     }
 
     fn is_incomplete(&self) -> bool {
-        let is_resumed = !self.dossier.brief.circuit.rounds.is_empty();
-        self.owner.searched().may_lack_gain(is_resumed) || self.loss.lock().is_some()
+        self.lacks_gain.load(Relaxed) || self.loss.lock().is_some()
     }
 
     fn loss_warning(&self) -> Option<String> {
@@ -116,7 +126,7 @@ impl Work {
         let lacks_workers = brief.threads == 0 && brief.submission.time_ms > 0;
         let searched = self.owner.searched();
         searched.explain(&mut circuit, had_time || lacks_workers);
-        circuit.incomplete = self.is_incomplete();
+        circuit.incomplete = stopped != StopReason::Fetched && self.is_incomplete();
         if self.following.has_found_gain() {
             // Even if no replica has told its counts.
             let diffs = &mut circuit.diffs;
@@ -276,7 +286,7 @@ impl Work {
         let saved = saved.context("its result could not be saved")?;
         match stopped {
             StopReason::Fetched => Ok(saved),
-            _ => tenure.or_cheaper_copy(files, saved).await,
+            _ => tenure.or_cheaper_copy(self.subject(), saved).await,
         }
     }
 }

@@ -17,14 +17,14 @@ use crate::hosting::postponing::Absences;
 use crate::hosting::tenure::{NodeFault, Tenure};
 use crate::hosting::troubles::is_trouble;
 use crate::line::{Line, PickedDiffs};
-use crate::owner::{RETRY, commit_all, wait_for};
+use crate::owner::{RETRY, commit_all, has_gathered_parent, wait_for};
 use crate::{Following, Start};
 
 /// How long a successor waits for its node to have memory again, before it gives the circuit up.
 const SHORTAGE: Duration = Duration::from_secs(3);
 
 impl Work {
-    /// Has the circuit searched until its cutoff.
+    /// Has the circuit searched and closes it.
     pub(super) async fn search(self: &Arc<Self>, tenure: &Arc<Tenure>) -> anyhow::Result<()> {
         let (circuit, Following { checked, .. }) = (&self.dossier.brief.circuit, &self.following);
         let start = match circuit.rounds.last().zip(self.dossier.handover()?) {
@@ -68,14 +68,35 @@ impl Work {
             }
         };
         tenure.begin_search(matches!(start, Start::Resumed { .. }));
-        let _reporter = JoinSet::from_iter([self.clone().report_gains(tenure.clone())]);
+        let reporter = JoinSet::from_iter([self.clone().report_gains(tenure.clone())]);
         let _keeper = JoinSet::from_iter([self.clone().keep_timeline(tenure.clone())]);
         let _copier = JoinSet::from_iter([self.clone().keep_rounds(tenure.fence.circuit)]);
         let _counter = JoinSet::from_iter([self.clone().keep_counts()]);
-        let _guard = JoinSet::from_iter([self.clone().guard_best(tenure.clone())]);
+        let guard = JoinSet::from_iter([self.clone().guard_best(tenure.clone())]);
         let _watcher = JoinSet::from_iter([self.clone().watch_workers(tenure.clone())]);
         assert!(!Bug::PanicInOwner.is_planted(), "a planted bug");
-        self.owner.search(start).await
+        let _hastener = JoinSet::from_iter([self.clone().go_first_at_the_end(tenure.clone())]);
+        self.owner.search(start).await?;
+        self.following.capacity.begin_closing();
+        drop((reporter, guard));
+        // Control may be away, and its copy must not wait for that.
+        tokio::select! {
+            biased;
+            committed = self.owner.finish_commit() => committed?,
+            never = self.offer_when_due(tenure) => match never {},
+        }
+        self.close(tenure).await
+    }
+
+    async fn go_first_at_the_end(self: Arc<Self>, tenure: Arc<Tenure>) {
+        wait_for(tenure.moments.subscribe(), |it| it.search_end).await;
+        self.following.capacity.begin_closing();
+    }
+
+    async fn offer_when_due(&self, tenure: &Tenure) -> std::convert::Infallible {
+        sleep(tenure.time_left().max(RETRY)).await;
+        self.offer_copy(tenure).await;
+        std::future::pending().await
     }
 
     pub(super) fn is_at_hand(&self, best: &Best) -> bool {
@@ -128,11 +149,7 @@ impl Work {
         let (circuit, absences) = (&self.dossier.brief.circuit, &self.dossier.brief.absences);
         (self.following.gone.lock()).extend(Absences(absences.clone()).gone());
         let passing = |line: &Arc<Line>, next: &Line| {
-            let gaps = self.following.gaps.lock().clone();
-            let mut groups = line.regions.iter().filter_map(|it| it.group());
-            if next.rounds as usize == circuit.rounds.len()
-                || groups.any(|it| absences.contains_key(&it) || gaps.contains(&it))
-            {
+            if !has_gathered_parent(&circuit.rounds[next.rounds as usize - 1]) {
                 ended.lock().push((line.clone(), next.picked_diffs.clone()));
             }
         };

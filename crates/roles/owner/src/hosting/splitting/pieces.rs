@@ -10,13 +10,15 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use regraft_circuit::Cost;
-use regraft_control::{Best, Circuit, CircuitId, Command, Ending, Fence, Input, NewPiece, Stored};
+use regraft_control::{
+    Best, Circuit, CircuitId, Command, Ending, Fence, Input, NewPiece, Refusal, Stored,
+};
 use regraft_job::stored::{Attachment, FileGroup, InputManifest, Notes, attachment};
 use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::timetable::Timetable;
 use super::trail::Trail;
@@ -79,6 +81,8 @@ pub(super) struct Pieces {
     added: watch::Sender<Added>,
     /// By their numbers, the groups of those that this owner has saved.
     groups: Mutex<BTreeMap<usize, FileGroup>>,
+    /// By their places, the endings that it has gone by without control.
+    assumed: Mutex<BTreeMap<u32, Ending>>,
 }
 
 impl Pieces {
@@ -89,6 +93,7 @@ impl Pieces {
             timetable: Mutex::new(timetable),
             added: watch::Sender::new(Added { places, is_closed }),
             groups: Mutex::default(),
+            assumed: Mutex::default(),
         })
     }
 
@@ -304,7 +309,7 @@ impl Pieces {
     }
 
     /// The last result that an owner has saved of a piece, once it is too late to cut another from that. Control may yet
-    /// accept a different one, from which a successor would get different pieces.
+    /// accept a different one, so that must be [confirmed](Pieces::confirm).
     async fn ending_without_control(&self, number: usize, place: u32) -> Ending {
         loop {
             sleep(LONGEST_POLL).await;
@@ -317,17 +322,29 @@ impl Pieces {
                     .get(&place)
                     .and_then(|it| it.best)
                     .filter(|it| it.is_last)
-                && !self.has_had_absences(place).await
             {
-                return Ending::Final(saved.cost, saved.files);
+                let ending = Ending::Final(saved.cost, saved.files);
+                self.assumed.lock().insert(place, ending.clone());
+                return ending;
             }
         }
     }
 
-    /// Whether control tells so of the piece at `place`. Its last result may then be that of an owner that was cut off.
-    async fn has_had_absences(&self, place: u32) -> bool {
-        let absences = timeout(LONGEST_POLL, self.tenure.absences_of(self.id(place))).await;
-        matches!(absences, Ok(Ok(it)) if !it.0.is_empty())
+    /// Whether it has gone by an ending that control may not have accepted.
+    pub fn has_assumed(&self) -> bool {
+        !self.assumed.lock().is_empty()
+    }
+
+    /// Waits for control's word on those. An owner that was cut off may have ended without some diffs of its piece, and
+    /// the circuit must then be joined anew.
+    pub async fn confirm(&self) -> Result<(), Refusal> {
+        let assumed = std::mem::take(&mut *self.assumed.lock());
+        for (place, ending) in assumed {
+            if self.find_in(place, |it| it.ending).await != ending {
+                return Err(Refusal::Superseded);
+            }
+        }
+        Ok(())
     }
 
     async fn read(&self, number: usize, files: Stored) -> anyhow::Result<Outcome> {

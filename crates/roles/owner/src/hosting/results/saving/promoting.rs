@@ -2,26 +2,94 @@
 //!
 //! Earlier owners save copies, and so do clients that stand in for an owner. They may do so at any time, so the notes
 //! are read after the last result is saved. A client that saves its copy later than that finds the result, and gives it.
+//! A client is not trusted, so a copy counts only once its proof is checked.
 
-use anyhow::Context;
-use regraft_job::stored::{FileGroup, Notes, SavedResult, attachment};
+use anyhow::{Context, ensure};
+use regraft_circuit::Cost;
+use regraft_job::stored::{Note, SavedResult, attachment};
 use regraft_report::{CircuitReport, Part};
 
-use crate::Rounds;
-use crate::hosting::tenure::Tenure;
+use crate::blocking::work_on;
+use crate::hosting::intake::Dossier;
+use crate::hosting::tenure::{NodeFault, Tenure};
+use crate::hosting::troubles::is_trouble;
+use crate::{Original, Rounds};
 
 impl Tenure {
-    /// The result that is to end its circuit: its `own`, which is saved in `files`, or the cheapest copy in its place.
+    /// The cheapest result in `notes` that costs less than `limit`, and is a true one of `original`.
+    pub async fn checked_copy(
+        &self,
+        (dossier, original): (&Dossier, &Original),
+        notes: Vec<Note>,
+        limit: Cost,
+    ) -> anyhow::Result<Option<SavedResult>> {
+        let mut copies = Vec::from_iter(notes.into_iter().filter_map(|note| match note {
+            Note::Result(place, it) if place == self.fence.circuit.place => Some(it),
+            _ => None,
+        }));
+        copies.retain(|it| it.cost < limit);
+        copies.sort_by_key(|it| (it.cost, !it.is_last, it.files.manifest));
+        for copy in copies {
+            // No client stands in for the owner of a piece.
+            let check = || self.check_copy((dossier, original), copy);
+            if original.is_piece || self.insist(check).await? {
+                return Ok(Some(copy));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Tells whether `copy` is a result of `original` at the cost that it claims.
+    async fn check_copy(
+        &self,
+        (dossier, original): (&Dossier, &Original),
+        copy: SavedResult,
+    ) -> anyhow::Result<bool> {
+        let (files, folder) = (&dossier.files, &self.node.folder);
+        std::fs::create_dir_all(folder).context(NodeFault::Disk)?;
+        let check = async {
+            let result = files.result(copy.files.manifest).await?;
+            ensure!(
+                result.input == dossier.manifest_id,
+                "it is of another input"
+            );
+            let claimed = Part::from_json(&files.read(&result.report).await?)?.circuit;
+            let input = files.spool(&dossier.manifest.text, folder).await?;
+            let pair = [
+                files.spool(&result.circuit, folder).await?,
+                files.spool(&result.proof, folder).await?,
+            ];
+            let _core = self.node.capacity.core().await;
+            let examine = || original.examine((original.checker.library(), input), pair, &claimed);
+            let cost = work_on(original.size, examine)?.after.cost();
+            ensure!(cost <= copy.cost, "it costs more than it claims");
+            Ok(())
+        };
+        match check.await {
+            Err(cause) if !is_trouble(&cause) => {
+                let name = &dossier.manifest.name;
+                tracing::warn!("{name}: a stored copy is passed over: {cause:#}");
+                Ok(false)
+            }
+            checked => checked.map(|()| true),
+        }
+    }
+
+    /// The result that is to end its circuit: its `own`, which is saved, or the cheapest copy in its place.
     pub async fn or_cheaper_copy(
         &self,
-        files: &FileGroup,
+        (dossier, original): (&Dossier, &Original),
         own: SavedResult,
     ) -> anyhow::Result<SavedResult> {
-        let (place, patience) = (self.fence.circuit.place, self.node.client.patience());
-        let notes = self.insist(|| files.saved_notes(patience)).await;
-        let mut notes = Notes::from_iter(notes.context("its result could not be saved")?);
-        let copy = notes.circuits.remove(&place).and_then(|it| it.best);
-        let Some(saved) = copy.filter(|it| it.cost < own.cost) else {
+        let (files, place) = (&dossier.files, self.fence.circuit.place);
+        let notes = self
+            .insist(|| files.saved_notes(self.node.client.patience()))
+            .await;
+        let notes = notes.context("its result could not be saved")?;
+        let Some(saved) = self
+            .checked_copy((dossier, original), notes, own.cost)
+            .await?
+        else {
             return Ok(own);
         };
         if !own.is_last || saved.is_last {

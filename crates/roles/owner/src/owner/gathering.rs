@@ -1,0 +1,143 @@
+//! Gathers all that a circuit's regions will ever have: each is halted, drained, weighed and checked. No clock ends
+//! that. It comes before each cut, and before the final result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use regraft_node::{Client, Error, GroupSpec, Vouched};
+use regraft_runtime::sync::Mutex;
+use regraft_runtime::time::Instant;
+use regraft_store::{GroupId, quorum};
+use tokio::time::{sleep, timeout};
+
+use super::{Owner, RETRY};
+use crate::blocking::side_by_side;
+use crate::following::Following;
+use crate::line::Region;
+use crate::weighing::drain;
+
+/// How long a steward may be silent before it gets a deputy, and replicas before they count as away.
+const SILENCE: Duration = Duration::from_secs(2);
+/// A drain begins anew after this, since its deputy may have gone too.
+const DRAINING: Duration = Duration::from_secs(15);
+
+/// The regions that are gathered, each with the seats that it had by then.
+pub(super) type Gathered = Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>;
+
+/// How most replicas of a group answer. Control takes some seconds to find that they do not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Attendance {
+    Away,
+    Serving,
+    /// As four do after a restart. They vouch for nothing.
+    Stale,
+}
+
+async fn attendance(client: Client, id: GroupId) -> Attendance {
+    let Ok(group) = client.locate(id).await else {
+        return Attendance::Away;
+    };
+    let asks = group.replicas.iter().map(|it| client.group_status(it, id));
+    let ready = FuturesUnordered::from_iter(asks)
+        .filter_map(|it| std::future::ready(it.ok().filter(|it| it.ready)));
+    let needed = quorum(group.replicas.len());
+    let first: Vec<_> = ready.take(needed).collect().await;
+    match (first.len() == needed, first.iter().all(|it| it.stale)) {
+        (false, _) => Attendance::Away,
+        (true, false) => Attendance::Serving,
+        (true, true) => Attendance::Stale,
+    }
+}
+
+impl Following {
+    /// Gathers `region`, whose steward gets a deputy after so much `silence`. It fails only if this process cannot check it.
+    async fn gather(&self, region: &Region, silence: Duration) -> anyhow::Result<GroupSpec> {
+        let look = || async {
+            match self.look(region).await {
+                Err(cause) if cause.is::<Error>() => Ok(Vouched::ByMinority),
+                looked => looked,
+            }
+        };
+        let keep_up = || async {
+            loop {
+                sleep(RETRY).await;
+                if let Err(cause) = look().await {
+                    return cause;
+                }
+            }
+        };
+        loop {
+            let seats = self.client.current(region.spec());
+            let drained = timeout(DRAINING, drain(&self.client, &seats, silence));
+            let drained = tokio::select! {
+                biased;
+                drained = self.capacity.ask(drained) => drained,
+                cause = keep_up() => return Err(cause),
+            };
+            if look().await? == Vouched::ByAll && drained == Ok(Vouched::ByAll) {
+                return Ok(seats);
+            }
+            sleep(RETRY).await;
+        }
+    }
+}
+
+impl Owner {
+    /// The regions that it follows and has yet to gather, unless they are gone.
+    fn open_regions(&self) -> Vec<Arc<Region>> {
+        let line = self.following.checked.line();
+        let (gathered, gone) = (self.gathered.lock(), self.following.gone.lock());
+        let is_open = |id| line.rounds > 0 && !gathered.contains_key(&id) && !gone.contains(&id);
+        let open = (line.regions.iter()).filter(|it| it.group().is_some_and(is_open));
+        open.cloned().collect()
+    }
+
+    /// The groups that [rounds have left behind](super::late) and that may have more, unless they are gone.
+    pub(super) fn left_groups(&self) -> Vec<GroupId> {
+        let mut groups = self.unsettled.groups();
+        groups.retain(|it| !self.following.gone.lock().contains(it));
+        groups
+    }
+
+    /// The groups of any round that may have saved diffs which it has not checked.
+    pub(crate) fn ungathered_groups(&self) -> Vec<GroupId> {
+        let own = self.open_regions().into_iter().filter_map(|it| it.group());
+        own.chain(self.left_groups()).collect()
+    }
+
+    /// The least of any of those groups, if there are any.
+    pub(crate) async fn attendance(&self) -> Option<Attendance> {
+        let client = self.following.client_with(SILENCE);
+        let all = (self.ungathered_groups().into_iter()).map(|it| attendance(client.clone(), it));
+        side_by_side(Vec::from_iter(all)).await.into_iter().min()
+    }
+
+    /// Returns once it has checked the gain of all the diffs that any round has saved, or will.
+    pub(crate) async fn gather(&self) -> anyhow::Result<()> {
+        // Halted regions would take no late gain.
+        self.unsettled.settle(&self.left_groups()).await;
+        let left = self.mandate.moments.borrow().cutoff - Instant::now();
+        let silence = (left / 4).clamp(RETRY / 2, SILENCE);
+        let gather = |region: Arc<Region>| {
+            let (following, gathered) = (self.following.clone(), self.gathered.clone());
+            async move {
+                let seats = following.gather(&region, silence).await?;
+                gathered.lock().insert(seats.id, seats);
+                Ok(())
+            }
+        };
+        let all = Vec::from_iter(self.open_regions().into_iter().map(gather));
+        side_by_side(all).await.into_iter().collect()
+    }
+
+    /// Asks control where `group` is, and takes it for ungathered if it has gone on elsewhere meanwhile.
+    pub(crate) async fn confirm_seats(&self, group: GroupId) {
+        if self.gathered.lock().contains_key(&group) {
+            let seats = self.following.client.locate(group).await.ok();
+            (self.gathered.lock()).retain(|&id, it| id != group || Some(&*it) == seats.as_ref());
+        }
+    }
+}
