@@ -1,6 +1,7 @@
 //! Ports and groups for the tests of this crate and of those that use it.
 
 mod bare_controller;
+mod receipts;
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -9,6 +10,8 @@ use regraft_store::GroupId;
 use socket2::{Domain, Socket, Type};
 
 pub use self::bare_controller::BareController;
+pub use self::receipts::take_confirmed_diffs;
+pub(crate) use self::receipts::witness;
 use crate::client::Connections;
 use crate::cluster::Role;
 pub use crate::host::{is_at_rest, sample_seats_files};

@@ -73,6 +73,8 @@ pub enum Fault {
     ZoneLoss,
     /// Three holders of one group lose power, or are cut off together, until it has a successor.
     Outage,
+    /// Two holders of one group are cut off, and then at once the other three.
+    Seesaw,
     /// A rented worker is taken away, with or without notice.
     Reclaim,
     /// So are all at once.
@@ -142,6 +144,8 @@ pub(crate) struct Nemesis {
     starved: BTreeSet<MachineId>,
     losses: Losses,
     is_lurking: bool,
+    /// When the second partition of a [`Fault::Seesaw`] begins, and whom it cuts off.
+    turn: Option<(Duration, Vec<MachineId>)>,
     market: spot::Market,
 }
 
@@ -162,6 +166,7 @@ impl Nemesis {
             backups: BTreeMap::new(),
             starved: BTreeSet::new(),
             is_lurking: false,
+            turn: None,
             market: spot::Market::default(),
         }
     }
@@ -240,6 +245,9 @@ impl Nemesis {
         (self.starved.iter()).for_each(|&it| world.set_paused(it, is_paused));
         self.switch_off_the_gone(world)?;
         self.trade(world)?;
+        if let Some((now, away)) = self.turn.take_if(|it| it.0 <= world.elapsed()) {
+            self.cut_off(world, &away, now + any_time(2 * LEAST_OUTAGE));
+        }
         let node = self
             .nodes
             .keys()
@@ -301,14 +309,42 @@ impl Nemesis {
                 .extend(away.iter().map(|&it| (Repair::Start(it), end)));
             return away.into_iter().try_for_each(|it| world.cut_power(it));
         }
-        // Clients reach both sides, so the old majority goes on confirming saves.
-        for &a in &away {
+        self.cut_off(world, &away, end);
+        Ok(())
+    }
+
+    /// Clients reach both sides, so an old majority goes on confirming saves.
+    fn cut_off(&mut self, world: &mut World, away: &[MachineId], end: Duration) {
+        for &a in away {
             for &b in self.nodes.values().filter(|it| !away.contains(it)) {
                 world.set_cut(a, b, Some(Cut::Silent));
                 self.repairs.insert(Repair::Link(a.min(b), a.max(b)), end);
             }
         }
-        Ok(())
+    }
+
+    fn seesaw(&mut self, world: &mut World) {
+        let history = self.shared.history.borrow();
+        let running = history.jobs.values().flat_map(|it| &it.decided);
+        let regions = running
+            .filter(|it| it.ending.is_none())
+            .flat_map(|it| &it.regions);
+        let Some(group) = regions
+            .filter_map(|it| history.groups.get(it))
+            .choose(&mut rng())
+        else {
+            return;
+        };
+        let holders = group.spec.replicas.iter();
+        let mut first = Vec::from_iter(holders.filter_map(|it| self.nodes.get(it).copied()));
+        drop(history);
+        self.scenario.faults.retain(|&it| it != Fault::Seesaw);
+        self.shared.count("pairs of partitions in turn", 1);
+        first.shuffle(&mut rng());
+        let second = first.split_off(first.len().min(2));
+        let turn = world.elapsed() + any_time(LEAST_OUTAGE / 2);
+        self.cut_off(world, &first, turn);
+        self.turn = Some((turn, second));
     }
 
     fn ambush(&mut self, world: &mut World, mut holders: Vec<NodeName>) -> Result<()> {
@@ -389,6 +425,10 @@ impl Nemesis {
                 return Ok(());
             }
             Fault::Outage => return self.outage(world),
+            Fault::Seesaw => {
+                self.seesaw(world);
+                return Ok(());
+            }
             Fault::Reclaim | Fault::Exodus | Fault::LastExodus => {
                 return self.reclaim(world, fault);
             }

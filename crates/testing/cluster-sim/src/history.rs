@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use regraft_client::remote::{CircuitState, CircuitStatus};
 use regraft_control::{Circuit, Ending, Kind, Stage, State};
-use regraft_diff::{DiffId, Rank, SelectionId};
+use regraft_diff::{Diff, DiffId, Rank, SelectionId};
 use regraft_node::GroupSpec;
 use regraft_simulator::{elapsed, record};
 use regraft_store::{BlobId, GroupId, Listed, Merge, Merges, better};
@@ -24,6 +24,8 @@ pub(crate) struct History {
     pub groups: BTreeMap<GroupId, GroupHistory>,
     /// The latest state that control has been seen in.
     pub control: Option<State>,
+    /// The diffs for which any worker or owner has had a receipt.
+    pub confirmed: BTreeMap<GroupId, Vec<Diff>>,
     pub copies: Copies,
     pub voters: Voters,
 }
@@ -39,7 +41,9 @@ pub(crate) struct JobHistory {
     /// Its circuits, as control had them last.
     pub decided: Vec<Circuit>,
     /// Whether one of its groups has had a successor.
-    has_lost_a_majority: bool,
+    pub has_lost_a_majority: bool,
+    /// Whether a final result of it is marked so.
+    pub is_incomplete: bool,
     /// The least count that was reported of each circuit.
     reported: BTreeMap<String, i64>,
     /// The hash of each final result.

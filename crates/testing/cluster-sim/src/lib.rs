@@ -17,6 +17,7 @@
 
 mod admission;
 mod auditor;
+mod completeness;
 mod copies;
 mod faults;
 mod history;

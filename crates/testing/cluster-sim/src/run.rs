@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::FutureExt;
-use regraft_node::testing::write_quick_keys;
+use regraft_node::testing::{take_confirmed_diffs, write_quick_keys};
 use regraft_node::{Cluster, DEFAULT_PORT, Member};
 use regraft_runtime::random::random_range;
 use regraft_simulator::{Hardware, World};
@@ -121,6 +121,7 @@ fn members(scenario: &Scenario) -> Vec<Member> {
 
 fn run(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<()> {
     tracing::info!(?scenario);
+    let _of_an_earlier_run = take_confirmed_diffs();
     let (mut nemesis, mut isolations) = (
         Nemesis::new(shared.clone(), scenario.clone()),
         Isolations::default(),
@@ -131,6 +132,10 @@ fn run(world: &mut World, shared: &Rc<Shared>, scenario: &Scenario) -> Result<()
     nemesis.rent_workers();
     let step = |world: &mut World| {
         world.step()?;
+        for (group, diff) in take_confirmed_diffs() {
+            let confirmed = &mut shared.history.borrow_mut().confirmed;
+            confirmed.entry(group).or_default().push(diff);
+        }
         shared
             .control(|state| shared.history.borrow_mut().observe(state))
             .unwrap_or(Ok(()))

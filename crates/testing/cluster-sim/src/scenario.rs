@@ -90,6 +90,9 @@ impl Scenario {
             scenario.rented_workers = random.random_range(1..=3);
             scenario.faults.extend(Fault::OF_RENTING);
         }
+        if !loses_zone && random.random_ratio(1, 4) {
+            scenario.faults.push(Fault::Seesaw);
+        }
         scenario
     }
 }

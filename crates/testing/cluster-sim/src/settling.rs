@@ -49,7 +49,11 @@ async fn of_cluster(auditor: &Auditor) -> Unsettled {
         .filter(|(_, it)| it.borrow().fate == Fate::Member);
     let nodes = try_join_all(members.map(|(it, _)| of_node(auditor, it))).await?;
     let groups = try_join_all(groups.iter().map(|it| of_group(auditor, it))).await?;
-    Ok(nodes.into_iter().chain(groups).flatten().next())
+    if let Some(cause) = nodes.into_iter().chain(groups).flatten().next() {
+        return Ok(Some(cause));
+    }
+    let checked = crate::completeness::check(auditor).await?;
+    Ok(checked.err().map(|it| format!("confirmed diffs: {it}")))
 }
 
 /// Every replica of the node has caught up, and none is of a deleted job.

@@ -409,7 +409,12 @@ impl User {
                     .with_context(|| format!("{job}, {}", result.name))?;
             }
         }
-        Ok(report.circuits.iter().filter(|it| !it.stale).count())
+        let finals = report.circuits.iter().filter(|it| !it.stale);
+        if finals.clone().any(|it| it.incomplete) {
+            self.shared.count("fetches of an incomplete result", 1);
+            self.shared.history.borrow_mut().job(job).is_incomplete = true;
+        }
+        Ok(finals.count())
     }
 
     fn check_result(

@@ -160,8 +160,10 @@ impl Client {
     /// Saves every record of `batch`. [`Refusal::Invalid`] comes back at once, and
     /// [`Refusal::Missing`] when a majority has waited for the missing record in vain.
     pub async fn save(&self, group: &GroupSpec, batch: Batch) -> Result<Receipt, Error> {
+        let confirm = crate::testing::witness(group.id, &batch);
         match self.ask_any(group, Request::Save(batch)).await? {
             Response::Saved(receipt) => {
+                confirm();
                 if !self.knows_seats(group.id, &receipt.generations) {
                     // While those that it knows are still there to tell.
                     let (client, group) = (self.clone(), group.clone());
