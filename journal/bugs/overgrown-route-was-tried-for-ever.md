@@ -8,4 +8,4 @@
 
 **Fix.** That part of the change was taken back. Such a route fails its circuit, unless it has fitted before or the node is crowded.
 
-**Left.** It should wait for a larger node. For that, an owner must tell control how much was too little. It is [open](../../README.md#known-issues).
+**Later.** It [now waits](route-failed-on-a-half-empty-node.md) for a node with more to spare.

@@ -115,20 +115,6 @@ def test_known_issue_a_cluster_refuses_its_result_for_an_rzz_of_zero(cluster: Cl
     promise("has changed the gates that extract syndromes" not in said, said)
 
 
-@known_issue
-def test_known_issue_a_job_of_12000_files_with_long_names_is_refused(cluster: Cluster) -> None:
-    folder = "in/" + "a_sweep_over_interactions_and_steps_" * 3
-    Path("in").mkdir()
-    write_circuit("a.qasm", 2, ["cx q[0],q[1];"] * 2)
-    Path(folder).mkdir()
-    for number in range(12000):
-        Path(folder, f"{number}.qasm").hardlink_to("a.qasm")
-    sent = ask(cluster, "submit in --time 10m")
-    in_time("cannot reach" not in sent.stderr, "control's answer")
-    assert sent.code == 0 or "over the limit" in sent.stderr, sent.stderr
-    promise(sent.code == 0, sent.stderr)
-
-
 @unsteady_issue
 def test_known_issue_fetch_short_of_memory_leaves_the_old_report(cluster: Cluster) -> None:
     run("generate --out in/a.qasm --gates 400k")

@@ -10,12 +10,14 @@ mod deletions;
 mod groups;
 mod jobs;
 mod legacies;
+mod needs;
 mod nodes;
 mod pieces;
 mod recovery;
 mod shortages;
 mod volunteers;
 
+pub use self::jobs::check_names;
 use crate::command::{Applied, Command, Outcome, Proposal, Refusal};
 use crate::state::State;
 
@@ -66,6 +68,7 @@ impl State {
         let outcomes = commands.into_iter().map(|it| self.execute(it)).collect();
         self.tidy_absences();
         self.tidy_legacies();
+        self.tidy_needs();
         self.is_replaying_v1 = false;
         outcomes
     }
@@ -82,6 +85,15 @@ impl State {
             Command::Return(profile, starts) => return self.take_back(profile, starts),
             Command::Submit(submission, names) => {
                 return self.submit(submission, names).map(Applied::Job);
+            }
+            Command::SubmitPart {
+                submission,
+                names,
+                first,
+                count,
+            } => {
+                let places = (first as usize, count as usize);
+                return (self.submit_part(submission, names, places)).map(Applied::Job);
             }
             Command::BeginEpoch(epoch) => self.begin_epoch(epoch),
             Command::Mark(node, condition) => self.edit_node(node, |it| it.condition = condition),
@@ -164,6 +176,9 @@ impl State {
             Command::Split(fence, cost, count) => self.split(fence, cost, count),
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
             Command::Postpone(fence, groups) => self.postpone(fence, groups),
+            Command::AwaitRoom(fence, size) => self.await_room(fence, size),
+            Command::Suspend(fence) => self.suspend(fence),
+            Command::UseLibrary(circuit, library) => self.use_library(circuit, library),
             Command::Resign(fence) => self.resign(fence),
             Command::Decline(fence, cause) => self.decline(fence, cause),
             Command::EndSearch(fence, end) => self.end_search(fence, end),

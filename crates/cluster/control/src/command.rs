@@ -245,6 +245,25 @@ pub enum Command {
         /// Whether it saves meanwhile, with stale reads.
         is_stale: bool,
     },
+
+    /// Gives a circuit up until there is room for its first round.
+    AwaitRoom(Fence, crate::UnplacedRound),
+    /// Takes a circuit from its owner and retires its regions, to make room for a more urgent one. They are searched
+    /// again under its next owner.
+    Suspend(Fence),
+    /// Says which library a circuit has, before its upload.
+    UseLibrary(CircuitId, crate::OwnLibrary),
+    /// A [`Command::Submit`] that is too long for one request. Its parts come in order, before any upload.
+    SubmitPart {
+        /// The same in each part.
+        submission: Submission,
+        /// Those of some circuits.
+        names: Vec<String>,
+        /// The place of the first of those.
+        first: u32,
+        /// How many the job has.
+        count: u32,
+    },
 }
 
 /// What a command that is accepted returns.

@@ -29,6 +29,7 @@ mod import;
 mod index;
 mod job;
 mod legacy;
+mod need;
 mod node;
 mod placement;
 mod planner;
@@ -40,6 +41,7 @@ mod views;
 
 pub use absence::Absence;
 pub use adoption::{Adoption, FoundGroup};
+pub use apply::check_names;
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings, WARDENS};
 pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
@@ -54,6 +56,7 @@ pub use job::{
     Terms, Timing,
 };
 pub use legacy::EarlyEnd;
+pub use need::{OwnLibrary, UnplacedRound};
 pub use node::{Condition, Node, Profile};
 pub use placement::Placer;
 pub use planner::{

@@ -52,4 +52,18 @@ pub enum Holdup {
     TooLarge(u64),
     #[error("{0} has given it back: {1}")]
     Declined(String, String),
+    #[error("too few nodes have {} MiB to spare for its replicas", .0.div_ceil(1 << 20))]
+    NoRoomForReplicas(u64),
+    #[error("the nodes do not have {} MiB to spare for its rule library", .0.div_ceil(1 << 20))]
+    NoRoomForLibrary(u64),
+}
+
+impl Holdup {
+    /// Whether memory that other circuits give back may end it.
+    pub fn is_lack_of_room(&self) -> bool {
+        matches!(
+            self,
+            Self::NoRoom(_) | Self::NoRoomForReplicas(_) | Self::NoRoomForLibrary(_)
+        )
+    }
 }

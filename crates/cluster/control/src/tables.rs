@@ -66,6 +66,7 @@ pub(crate) struct Additions {
     pub shortages: BTreeMap<JobKey, BTreeMap<NodeId, crate::shortage::Shortage>>,
     pub absences: crate::absence::Absences,
     pub legacies: crate::legacy::Legacies,
+    pub needs: crate::need::Needs,
 }
 
 impl Tables {

@@ -34,7 +34,10 @@ impl Leader<'_> {
         Ok(match request {
             Request::Propose(commands) if commands.iter().any(is_promise) => {
                 // Its first groups will wait for the verdicts.
-                if commands.iter().any(|it| matches!(it, Command::Submit(..))) {
+                if commands
+                    .iter()
+                    .any(|it| matches!(it, Command::Submit(..) | Command::SubmitPart { .. }))
+                {
                     log.glance(|state, _| self.term.test_links(state, self.address))?;
                 }
                 await_disks(log).await?;

@@ -18,7 +18,13 @@ pub(crate) fn is_promise(command: &Command) -> bool {
     use Command::*;
     matches!(
         command,
-        Submit(..) | Upload(..) | Stop(..) | Finish(..) | Delete(..) | Undelete(..)
+        Submit(..)
+            | SubmitPart { .. }
+            | Upload(..)
+            | Stop(..)
+            | Finish(..)
+            | Delete(..)
+            | Undelete(..)
     )
 }
 

@@ -42,7 +42,7 @@ pub use generations::Generations;
 pub use halt::Halt;
 pub use history::Origin;
 pub use ids::{BlobId, ClusterTag, GroupId, MAX_REPLICAS, Seat, StartId, quorum};
-pub use libraries::Libraries;
+pub use libraries::{Libraries, library_bytes};
 pub use log::{Adoption, CatalogueLog, FormerLog, catalogue_owner, check_frames, first_seat};
 pub use machines::{Machines, Neighbours, SAVED_COPIES};
 pub use memory::{Allowance, Memory, NoMemory, Reservation};

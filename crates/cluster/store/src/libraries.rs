@@ -16,6 +16,11 @@ use crate::{Batch, BlobId, Disk, GroupId, MAX_BLOB_BYTES, MemoryDisk, Record};
 
 /// How many libraries are kept for groups that have yet to come.
 const KEPT: usize = 8;
+/// Beyond the latest, they take no more than this.
+const KEPT_BYTES: u64 = 32 << 20;
+
+/// What a library takes on a node that stores, owns and searches: in any case, and for each byte of its text.
+const LOADED_BYTES: (u64, u64) = (2 << 20, 16);
 
 /// How many of a node's replicas ask for one library at a time.
 const ASKERS: usize = 3;
@@ -24,6 +29,21 @@ const MAX_LISTED_BLOBS: usize = 64;
 const MAX_TEXT_BYTES: u64 = 256 << 20;
 
 type Checkers = VecDeque<(Vec<BlobId>, Arc<Checker>)>;
+
+/// About the most memory that a library with so many `text_bytes` takes on one node.
+pub fn library_bytes(text_bytes: u64) -> u64 {
+    LOADED_BYTES.0 + LOADED_BYTES.1 * text_bytes
+}
+
+fn keep(kept: &mut Checkers, ids: Vec<BlobId>, checker: &Arc<Checker>) {
+    let mut bytes = 0;
+    kept.truncate(KEPT - 1);
+    kept.retain(|(_, it)| {
+        bytes += library_bytes(it.library().text().len() as u64);
+        bytes <= KEPT_BYTES
+    });
+    kept.push_front((ids, checker.clone()));
+}
 
 /// A node's libraries: their blobs on disk, and a cache of their checkers. It also knows the inputs
 /// of a client that runs in the same process.
@@ -69,9 +89,7 @@ impl Libraries {
         let blobs = packed(checker.library());
         let ids = blobs.iter().map(|(_, blob)| self.depot().put(blob, None));
         let ids = ids.collect::<io::Result<_>>()?;
-        let mut kept = self.checkers.lock();
-        kept.truncate(KEPT - 1);
-        kept.push_front((ids, checker.clone()));
+        keep(&mut self.checkers.lock(), ids, checker);
         Ok(())
     }
 
@@ -150,9 +168,22 @@ impl Libraries {
         if let Some((number, cause)) = checker.refused_lemma() {
             return Err(format!("the rule library: lemma {number}: {cause}"));
         }
-        kept.truncate(KEPT - 1);
-        kept.push_front((ids, checker.clone()));
+        keep(&mut kept, ids, &checker);
         Ok(checker)
+    }
+
+    /// The memory that a caller must find before it asks for the [checker](Self::checker) of these `blobs`.
+    pub fn bytes_to_load(&self, blobs: &[u8]) -> u64 {
+        let ids: Vec<_> = blobs.chunks(MAX_BLOB_BYTES).map(BlobId::of).collect();
+        let measure = || {
+            io::copy(
+                &mut zstd::Decoder::new(blobs)?.take(MAX_TEXT_BYTES),
+                &mut io::sink(),
+            )
+        };
+        // What is wrong with the blobs shows when they are read.
+        self.cached(&ids)
+            .map_or_else(|| measure().map_or(0, library_bytes), |_| 0)
     }
 
     /// The checker for the library in the blobs `ids`, if it is at hand.

@@ -227,7 +227,8 @@ impl Following {
     /// steps and placing diffs overlap.
     pub async fn reach(&self, region: &Region, target: Pick) -> anyhow::Result<()> {
         let (gates, seen) = (self.checked.size(), region.best());
-        let aim = || work_on(gates, || region.update(|follower| follower.aim(target)));
+        let own_gates = region.root.circuit().gates.len();
+        let aim = || work_on(own_gates, || region.update(|follower| follower.aim(target)));
         let Some(first) = (better(seen, target) != seen).then(aim).flatten() else {
             return Ok(());
         };
@@ -570,30 +571,30 @@ impl Following {
     ) -> Vec<Vec<Tally>> {
         let until = tokio::time::Instant::now() + time;
         let count = |region: &Arc<Region>| {
-            let (
-                Self {
-                    client,
-                    capacity,
-                    checked,
-                    account,
-                    ..
-                },
-                region,
-            ) = (self.clone(), region.clone());
+            let (client, capacity) = (self.client.clone(), self.capacity.clone());
+            let region = region.clone();
             async move {
                 // What it holds before it is saved will be counted under its group.
-                let Some(spec) = region.spec.get() else {
-                    return Vec::new();
-                };
-                let counts = capacity
-                    .ask(counters(&client, spec, until, unreached))
-                    .await;
-                let tallies = counts.tallies.clone();
-                work_on(checked.size(), || account.lock().add(&region, counts));
-                tallies
+                let spec = region.spec.get()?;
+                Some(
+                    capacity
+                        .ask(counters(&client, spec, until, unreached))
+                        .await,
+                )
             }
         };
-        side_by_side(Vec::from_iter(regions.iter().map(count))).await
+        let counts = side_by_side(Vec::from_iter(regions.iter().map(count))).await;
+        let add = |(region, counts): (&Arc<Region>, Option<crate::Counters>)| {
+            let tallies = counts.as_ref().map(|it| it.tallies.clone());
+            counts
+                .into_iter()
+                .for_each(|it| self.account.lock().add(region, it));
+            tallies.unwrap_or_default()
+        };
+        // All on one thread. Each region's own would only wait for the account.
+        work_on(self.checked.size(), || {
+            regions.iter().zip(counts).map(add).collect()
+        })
     }
 
     /// The processor time of its search, by the last count.

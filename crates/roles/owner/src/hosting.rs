@@ -31,7 +31,7 @@ use regraft_store::Libraries;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use self::intake::JobCache;
+use self::intake::{JobCache, Outgrown};
 pub use self::intake::{stored_layout, stored_library};
 use self::tenure::Tenure;
 use self::trials::Trials;
@@ -71,6 +71,7 @@ struct Node {
     folder: PathBuf,
     capacity: Arc<Capacity>,
     spill: Mutex<Weak<Spill>>,
+    outgrown: Outgrown,
     /// Is held for an appraisal and the rest after it.
     appraiser: tokio::sync::Mutex<()>,
 }
@@ -222,6 +223,7 @@ impl Owners {
                 folder: self.folder.clone(),
                 capacity: Capacity::of_node(cores, PAGES_PER_CORE * cores, self.client.lag()),
                 spill: Mutex::default(),
+                outgrown: Outgrown::default(),
                 appraiser: Default::default(),
             })
         });

@@ -44,12 +44,16 @@ const JOINING_NS_PER_GATE: u64 = 250;
 /// What an owner takes besides its text: for any circuit, and for each gate.
 const OWNER_BYTES: u64 = 256 << 10;
 const OWNER_BYTES_PER_GATE: u64 = 250;
+/// Likewise for each further region that a user asks for. Those that pay by themselves are large.
+const OWNER_BYTES_PER_REGION: u64 = 64 << 10;
 
 /// The memory that the owner of a circuit needs, by the length of its text and its lowered `gates`.
 pub fn owner_bytes(text_bytes: u64, gates: u64, recipe: &Recipe) -> u64 {
     let held_gates = gates.min(recipe.max_whole().max(MAX_WHOLE_GATES) as u64);
     let held_bytes = text_bytes.min(regraft_circuit::FileBytes::MIN_MAPPED_BYTES);
-    OWNER_BYTES + held_bytes + held_gates * OWNER_BYTES_PER_GATE
+    let regions = u64::from(recipe.regions.unwrap_or(1)).min(held_gates);
+    let regions_bytes = regions.saturating_sub(1) * OWNER_BYTES_PER_REGION;
+    OWNER_BYTES + held_bytes + held_gates * OWNER_BYTES_PER_GATE + regions_bytes
 }
 
 impl Recipe {

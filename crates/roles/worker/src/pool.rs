@@ -19,7 +19,7 @@ use regraft_runtime::thread::lower_priority;
 use regraft_runtime::time::Instant;
 use regraft_search::Memory;
 use regraft_steward::Stewards;
-use regraft_store::{Libraries, Root};
+use regraft_store::{Libraries, Refusal, Root};
 use tokio::sync::watch;
 
 use crate::board::News;
@@ -359,14 +359,17 @@ impl WorkerPool {
         if let Some(known) = memories.get(&root.library) {
             return Ok(known.clone());
         }
+        // Memories outlive their jobs, so that a night starts from the last, until another library
+        // needs the room.
+        memories.retain(|_, (_, memory)| Arc::strong_count(memory) > 1);
         let build = move || {
+            if libraries.bytes_to_load(&text) > regraft_diff::spare::bytes() {
+                return Err(regraft_node::Error::Refused(Refusal::Busy).into());
+            }
             let checker = libraries.checker(&text).map_err(anyhow::Error::msg)?;
             anyhow::Ok(knowledge(checker))
         };
         let known = spawn_blocking(build).await??;
-        // Memories outlive their jobs, so that a night starts from the last, until another library
-        // needs the room.
-        memories.retain(|_, (_, memory)| Arc::strong_count(memory) > 1);
         Ok(memories.entry(root.library).or_insert(known).clone())
     }
 

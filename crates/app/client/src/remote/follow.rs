@@ -301,8 +301,8 @@ impl<'a> Following<'a> {
                 {
                     tracing::warn!("{}: {holdup}", self.upload.inputs[place as usize].name);
                 }
-                it.has_lacked_room |=
-                    matches!(it.holdup, Some(Holdup::NoRoom(_) | Holdup::TooLarge(_)));
+                it.has_lacked_room |= (it.holdup.as_ref())
+                    .is_some_and(|it| it.is_lack_of_room() || matches!(it, Holdup::TooLarge(_)));
                 false
             });
         }

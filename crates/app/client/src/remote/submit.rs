@@ -1,6 +1,7 @@
 //! Begins a job and uploads its inputs, as they are and in a few MiB of memory.
 
 mod attempt;
+mod listing;
 mod repeated;
 mod stalls;
 
@@ -13,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use regraft_control::{
-    Applied, CircuitId, Command, Ending, Fence, Input, JobKey, Refusal, Submission,
+    CircuitId, Command, Ending, Fence, Input, JobKey, OwnLibrary, Refusal, Submission,
 };
 use regraft_controller::Error;
 use regraft_job::stored::{
@@ -27,7 +28,7 @@ use regraft_rules::LibraryId;
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
-use regraft_store::BlobId;
+use regraft_store::{BlobId, library_bytes};
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
@@ -47,6 +48,8 @@ use crate::standing::Standing;
 const STORED_PER_INPUT: u64 = 3;
 /// Control takes no longer reason.
 const MAX_REASON_BYTES: usize = 2 << 10;
+/// Control takes no request of over 1 MiB.
+const COMMANDS_A_REQUEST: usize = 10_000;
 /// How many files are read and packed at once. Each takes a thread and a few MiB.
 const READERS: usize = 16;
 /// In a large cluster each group is on nodes that have yet to meet, which can take seconds. So groups are founded
@@ -136,8 +139,8 @@ pub async fn submit(
         .buffer_unordered(AHEAD.1 * Transfers::MOST);
     tokio::select! {
         failures = sends.collect::<Vec<_>>() => {
-            if !deadlines.is_empty() {
-                let _else_it_ends_later = answer(client, client.control().propose(deadlines)).await;
+            for some in deadlines.chunks(COMMANDS_A_REQUEST) {
+                let _else_it_ends_later = answer(client, client.control().propose(some.into())).await;
             }
             Ok(Submitted {
                 id: upload.id.clone(),
@@ -242,10 +245,10 @@ impl Upload {
         let names = inputs.iter().map(|it| it.name.clone()).collect();
         let applied = tokio::select! {
             biased;
-            applied = propose(client, Command::Submit(submission, names)) => applied,
+            applied = listing::submit(client, submission, names) => applied,
             never = async { sleep(NEAR).await; client.warm_up().await } => match never {},
         };
-        let Applied::Job(key) = applied.map_err(|it| explained(it, &id))? else {
+        let Some(key) = applied.map_err(|it| explained(it, &id))? else {
             bail!(regraft_node::Error::wrong_answer());
         };
         let mut sent_before = vec![None; inputs.len()];
@@ -322,12 +325,28 @@ impl Upload {
                 self.saved[place].get_or_init(|| saved)
             }
         };
-        match propose(&self.client, Command::Upload(self.circuit(place), *input)).await {
+        match self.announce(place, *input).await {
             Err(Error::Refused(Refusal::Superseded)) => {
                 Box::pin(self.compare_saved(place, (group, *input))).await
             }
-            applied => applied.map(drop).context("it could not be sent"),
+            applied => applied.context("it could not be sent"),
         }
+    }
+
+    /// Tells control of an input that is saved, and of its library.
+    async fn announce(&self, place: usize, input: Input) -> Result<(), Error> {
+        let (circuit, recipe) = (self.circuit(place), self.recipe(place));
+        let library = recipe.attached_library().map(|it| OwnLibrary {
+            id: it.id().0,
+            bytes: library_bytes(it.text().len() as u64),
+        });
+        let commands = (library
+            .map(|it| Command::UseLibrary(circuit, it))
+            .into_iter())
+        .chain([Command::Upload(circuit, input)]);
+        let proposed = self.client.control().propose(commands.collect());
+        let outcome = answer(&self.client, proposed).await?.pop();
+        Ok(outcome.expect("each command has an outcome").map(drop)?)
     }
 
     /// The seats of the group that the input at `place` was last sent to.

@@ -165,6 +165,7 @@ impl State {
             Refusal::NoRoom(owner_bytes),
         )?;
         self.set_owner(fence.circuit, Some(node));
+        self.resume(fence.circuit);
         Ok(())
     }
 

@@ -10,6 +10,23 @@ use crate::state::State;
 
 const MAX_JOBS: usize = 100_000;
 pub(super) const MAX_CIRCUITS: usize = 100_000;
+/// Every voter holds the names of all jobs, and a client reads those of one at once.
+const MAX_NAMES_BYTES: usize = 32 << 20;
+
+/// Refuses the `names` of a job's circuits if they are too many or too long.
+pub fn check_names<'a>(names: impl Iterator<Item = &'a String> + Clone) -> Result<(), Refusal> {
+    require_at_most(names.clone().count(), MAX_CIRCUITS, "circuits")?;
+    require_short(names.clone())?;
+    let bytes = names.map(String::len).sum();
+    require_at_most(bytes, MAX_NAMES_BYTES, "bytes of file names")
+}
+
+fn named(name: String) -> Circuit {
+    Circuit {
+        name,
+        ..Circuit::default()
+    }
+}
 
 impl State {
     pub(super) fn begin_epoch(&mut self, epoch: ClusterEpoch) -> Checked {
@@ -66,16 +83,41 @@ impl State {
             stopped_ms: None,
             finished_ms: names.is_empty().then_some(self.now_ms()),
             skipped_ms: 0,
-            circuits: names
-                .into_iter()
-                .map(|name| Circuit {
-                    name,
-                    ..Circuit::default()
-                })
-                .collect(),
+            circuits: names.into_iter().map(named).collect(),
         };
         self.count_job(Change::Add, key, &job.circuits);
         self.tables.jobs.insert(key, job);
+        Ok(key)
+    }
+
+    pub(super) fn submit_part(
+        &mut self,
+        submission: Submission,
+        names: Vec<String>,
+        (first, count): (usize, usize),
+    ) -> Checked<JobKey> {
+        require_at_most(count, MAX_CIRCUITS, "circuits")?;
+        let end = first + names.len();
+        require_valid(first < end && end <= count, "a part lies within its job")?;
+        let Some(key) = self.job_with_id(&submission.id) else {
+            require(first == 0, Refusal::NoSuchJob)?;
+            return self.submit(submission, names);
+        };
+        let job = &self.jobs()[&key];
+        let known = || job.listed().iter().map(|it| &it.name);
+        let has_begun = |it: &Circuit| it.input.is_some() || it.ending.is_some();
+        let is_same = (job.submission == submission || self.is_adopted(key))
+            && (first..=count).contains(&known().len())
+            && known().skip(first).zip(&names).all(|(a, b)| a == b)
+            && (known().len() == count
+                || job.finished_ms.is_none() && !job.circuits.iter().any(has_begun));
+        require_valid(is_same, "another job has that ID")?;
+        let (listed, new) = (known().len(), names.iter().skip(known().len() - first));
+        check_names(known().chain(new.clone()))?;
+        for (place, circuit) in (listed as u32..).zip(new.cloned().map(named)) {
+            (self.index).count_circuit(Change::Add, CircuitId { job: key, place }, &circuit);
+            (self.tables.jobs.entry(key)).and_modify(|it| it.circuits.push(circuit));
+        }
         Ok(key)
     }
 

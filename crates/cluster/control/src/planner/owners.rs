@@ -1,8 +1,11 @@
 //! Sees to it that every running circuit has an owner that makes progress.
 
+mod room;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use self::room::{Claim, Room};
 use super::Planner;
 use super::progress::{absence, lack_of_replicas};
 use crate::command::{Command, Fence};
@@ -20,6 +23,7 @@ const GROUPS_PER_OWNER: f64 = 6.0;
 const WORKERS_PER_CORE: u64 = 8;
 
 /// A node that can own, with what it has been given so far.
+#[derive(Clone)]
 struct Candidate {
     id: NodeId,
     memory_bytes: u64,
@@ -33,10 +37,20 @@ struct Candidate {
 
 impl Candidate {
     /// Owners leave half of a node's memory to the groups that they will place, unless one alone needs more.
-    fn has_room(&self, bytes: u64) -> bool {
+    pub fn has_room(&self, bytes: u64) -> bool {
         let taken_bytes = self.owner_bytes - self.split_bytes;
         let half_bytes = self.memory_bytes.saturating_sub(self.split_bytes) / 2;
         bytes <= self.free_bytes && (self.owner_bytes == 0 || taken_bytes + bytes <= half_bytes)
+    }
+
+    fn stores(&self) -> bool {
+        self.steady_cores > 0
+    }
+
+    /// Gives it an owner of so many `bytes`.
+    fn take(&mut self, bytes: u64) {
+        self.free_bytes -= bytes;
+        self.owner_bytes += bytes;
     }
 }
 
@@ -194,30 +208,54 @@ impl Decisions {
         vacancies.sort_by_key(|it| {
             let job = &state.jobs()[&it.fence.circuit.job];
             let priority = Reverse(job.submission.priority);
-            (priority, job.deadline_ms(), Reverse(it.bytes))
+            let is_new = job.circuits[it.fence.circuit.place as usize]
+                .rounds
+                .is_empty();
+            (priority, job.deadline_ms(), is_new, Reverse(it.bytes))
         });
         let mut nodes = candidates(state, planner);
         nodes.retain(|it| !planner.spared.contains(&it.id) && !planner.has_ended(it.id, now_ms));
         let (steady, has_nodes) = (SteadyRoom::of(state, &nodes), !nodes.is_empty());
-        for vacancy in vacancies {
-            let (fence, id, bytes) = (vacancy.fence, vacancy.fence.circuit, vacancy.bytes);
-            if let Some(node) = choose(state, &vacancy, &mut nodes, (planner, &steady), now_ms) {
-                node.free_bytes -= bytes;
-                node.owner_bytes += bytes;
-                self.commands.push(Command::Assign(fence, node.id));
-                self.moved.extend(vacancy.hindrance.map(|_| id));
-                let trouble = state.trouble(id).filter(|it| it.nodes.contains(&node.id));
-                self.holdups.extend(trouble.map(|it| (id, it.holdup())));
-            } else if vacancy.hindrance.is_some() {
-                self.hold(state, id, vacancy.hindrance);
-            } else {
-                let has_room = |_: &&Trouble| nodes.iter().any(|it| it.has_room(bytes));
-                let holdup = match state.trouble(id).filter(has_room) {
-                    Some(trouble) => trouble.holdup(),
-                    None if has_nodes => Holdup::NoRoom(bytes),
-                    None => Holdup::NoNode,
-                };
-                self.holdups.push((id, holdup));
+        let mut room = Room::of(state, &nodes, now_ms);
+        let priority = |it: &Vacancy| state.jobs()[&it.fence.circuit.job].submission.priority;
+        for peers in vacancies.chunk_by(|a, b| priority(a) == priority(b)) {
+            let mut waiting = Vec::new();
+            for vacancy in peers {
+                let (fence, id, bytes) = (vacancy.fence, vacancy.fence.circuit, vacancy.bytes);
+                let claim = room.claim(id, &nodes);
+                if let Ok(claim) = &claim
+                    && let Some(node) = choose(
+                        state,
+                        (vacancy, claim),
+                        &mut nodes,
+                        (planner, &steady),
+                        now_ms,
+                    )
+                {
+                    node.take(bytes);
+                    self.commands.push(Command::Assign(fence, node.id));
+                    self.moved.extend(vacancy.hindrance.as_ref().map(|_| id));
+                    let trouble = state.trouble(id).filter(|it| it.nodes.contains(&node.id));
+                    self.holdups.extend(trouble.map(|it| (id, it.holdup())));
+                    room.take(id, claim, &mut nodes);
+                } else if vacancy.hindrance.is_some() {
+                    self.hold(state, id, vacancy.hindrance.clone());
+                } else {
+                    let has_room = |_: &&Trouble| nodes.iter().any(|it| it.has_room(bytes));
+                    let holdup = match (claim, state.trouble(id).filter(has_room)) {
+                        _ if !has_nodes => Holdup::NoNode,
+                        (Err(holdup), _) => holdup,
+                        (_, Some(trouble)) => trouble.holdup(),
+                        (_, None) => Holdup::NoRoom(bytes),
+                    };
+                    waiting.extend(holdup.is_lack_of_room().then_some((id, bytes)));
+                    self.holdups.push((id, holdup));
+                }
+            }
+            let suspensions = room.clear_for(&waiting, &nodes);
+            if !suspensions.is_empty() {
+                // What is free now is for those that wait, too.
+                return self.commands.extend(suspensions);
             }
         }
     }
@@ -226,13 +264,13 @@ impl Decisions {
 /// The best of `nodes` for `vacancy`. A hindered owner gives way only to one that is not.
 fn choose<'a>(
     state: &State,
-    vacancy: &Vacancy,
+    (vacancy, claim): (&Vacancy, &Claim),
     nodes: &'a mut [Candidate],
     (planner, steady): (&Planner, &SteadyRoom),
     now_ms: u64,
 ) -> Option<&'a mut Candidate> {
     let Fence { circuit: id, epoch } = vacancy.fence;
-    let mut roomy = Vec::from_iter(nodes.iter_mut().filter(|it| it.has_room(vacancy.bytes)));
+    let mut roomy = Vec::from_iter(nodes.iter_mut().filter(|it| claim.suits(it, vacancy.bytes)));
     let least = usize::from(vacancy.hindrance.is_none());
     prefer(&mut roomy, least, |it| {
         (planner.progress.hindrance(state, (it.id, id), now_ms)).is_none()

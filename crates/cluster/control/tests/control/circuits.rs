@@ -216,9 +216,8 @@ fn an_urgent_job_gets_the_room_for_its_owners_first() {
             3,
         ),
     );
-    let circuits = [(plain, 5), (urgent, 3)].map(|(job, count)| {
-        Vec::from_iter((0..count).map(|it| fleet.upload(job, it, 1_000 * MIB)))
-    });
+    let circuits = [(plain, 5), (urgent, 3)]
+        .map(|(job, count)| Vec::from_iter((0..count).map(|it| fleet.upload(job, it, 500 * MIB))));
     fleet.step();
     let owned = |ids: Vec<CircuitId>| {
         ids.into_iter()

@@ -11,6 +11,7 @@ mod floor;
 mod format;
 mod hidden_copies;
 mod members;
+mod memory;
 mod pieces;
 mod placement;
 mod progress;

@@ -163,7 +163,7 @@ fn storing_nodes_own_as_much_as_their_memory_and_their_cores_allow() {
         (0, 8, 9_000_000, 90..=90),
         (0, 1, 9_000_000, 17..=27),
         (8, 8, 16_000_000, 40..=60),
-        (8, 8, 30_000_000, 0..=0),
+        (8, 8, 24_000_000, 0..=0),
     ] {
         let mut fleet = spot_fleet(9, threads, 400);
         for node in fleet.live() {

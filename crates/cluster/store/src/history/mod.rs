@@ -369,11 +369,12 @@ impl History {
         };
         let blobs = ids.iter().map(blob).collect::<Result<Vec<_>, _>>()?;
         let libraries = &self.config.libraries;
-        let checker = libraries.cached(ids);
-        checker.map_or_else(
-            || libraries.checker(&blobs.concat()).map_err(Fault::Invalid),
-            Ok,
-        )
+        if let Some(checker) = libraries.cached(ids) {
+            return Ok(checker);
+        }
+        let blobs = blobs.concat();
+        let _room = self.memory().reserve(0, libraries.bytes_to_load(&blobs))?;
+        libraries.checker(&blobs).map_err(Fault::Invalid)
     }
 
     /// A blob of the library, from the group itself or from its node.

@@ -35,6 +35,9 @@ fn on_job(survey: &Survey, job: &JobSummary) -> Vec<Advice> {
         };
         let remedy = match holdup {
             Holdup::NoRoom(_) => "add a node that has, or stop another job",
+            Holdup::NoRoomForReplicas(_) | Holdup::NoRoomForLibrary(_) => {
+                "add storing nodes that have, or stop another job"
+            }
             Holdup::TooLarge(_) => "add a node that has",
             Holdup::Declined(..) => "mend that, or add a node that has the room",
             Holdup::NoNode => "start or add a node, or make room",
@@ -49,9 +52,8 @@ fn on_job(survey: &Survey, job: &JobSummary) -> Vec<Advice> {
         let text = format!("job {id} is held up by {name}{others}: {holdup}; {remedy}");
         // Circuits may well take turns at the memory, and larger workers may be on their way.
         Some(match holdup {
-            Holdup::NoRoom(_) | Holdup::TooLarge(_) | Holdup::Declined(..) if !job.is_postponed => {
-                remark(text)
-            }
+            Holdup::TooLarge(_) | Holdup::Declined(..) if !job.is_postponed => remark(text),
+            _ if holdup.is_lack_of_room() && !job.is_postponed => remark(text),
             _ => pressing(text),
         })
     };

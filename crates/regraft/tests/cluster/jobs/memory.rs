@@ -199,13 +199,24 @@ fn a_fetch_that_stands_in_for_owners_goes_by_gates_and_not_by_the_files_size() {
 
 /// Starts the nodes of a new cluster, each with so many `threads` and under the `ulimit` options `cap`.
 fn capped(nodes: usize, threads: usize, cap: &str) -> Cluster {
-    let (cluster, mut command) = (Cluster::unstarted(), Command::new("sh"));
+    let cluster = Cluster::unstarted();
+    start_capped(&cluster, nodes, threads, cap);
+    cluster
+}
+
+/// Has larger nodes join in the place of those of `cluster`.
+fn enlarge(cluster: &Cluster, nodes: usize, cap: &str) {
+    assert!(cluster.down().status.success());
+    start_capped(cluster, nodes, 1, cap);
+}
+
+fn start_capped(cluster: &Cluster, nodes: usize, threads: usize, cap: &str) {
+    let mut command = Command::new("sh");
     let up = format!(
         "ulimit {cap} && exec \"$0\" cluster up --nodes {nodes} --threads {threads} --dir \"$1\""
     );
     command.args(["-c", &up, env!("CARGO_BIN_EXE_regraft")]);
     succeed(command.arg(cluster.path("")));
-    cluster
 }
 
 /// Writes a circuit of so many thousand gates, which all cancel.
@@ -256,6 +267,7 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_waits_alone_and_finished_jobs_gi
     ] {
         write_circuit(&inputs.join(format!("{name}.qasm")), thousands);
     }
+    let mut jobs = Vec::new();
     for out in ["first", "second", "third"] {
         let job = super::submitted::Submitted::new(&cluster, &["--time=1h"]);
         let is_for_memory = |it: &Value| it.to_string().contains("would not fit in memory");
@@ -279,6 +291,7 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_waits_alone_and_finished_jobs_gi
             assert!(circuit["fault"].is_null(), "{circuit}");
             assert_eq!(circuit["after"]["gates"], 0, "{circuit}");
         }
+        jobs.push(job.id);
     }
     let (mut command, said) = (
         cluster.command(&["optimize", "--time=1h"]),
@@ -295,6 +308,24 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_waits_alone_and_finished_jobs_gi
     });
     drop(client);
     succeed(&mut cluster.command(&["status", "--wait=1m"]));
+
+    for job in &jobs {
+        succeed(&mut cluster.command(&["cluster", "delete", job]));
+    }
+    enlarge(&cluster, 3, "-d 6000000");
+    let job = only_job(&cluster);
+    eventually("it is final, with all its gain", || {
+        job.status()["details"][0]["state"] == "final"
+    });
+    let out = cluster.path("last");
+    succeed(cluster.command(&["fetch", &job.id]).arg("--out").arg(&out));
+    assert_eq!(report_in(&out)["circuits"][0]["after"]["gates"], 0);
+}
+
+fn only_job(cluster: &Cluster) -> super::submitted::Submitted<'_> {
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let listed = super::submitted::json(&succeed(&mut cluster.command(&["jobs", "--json"])));
+    super::submitted::Submitted::named(cluster, listed["jobs"][0]["id"].as_str().unwrap())
 }
 
 #[test]
@@ -416,7 +447,7 @@ fn large_inputs_that_are_sent_side_by_side_wait_alone() {
     let mut command = cluster.command(&["optimize", "--time=1h", "--threads=8"]);
     command.arg(inputs).arg("--out").arg(&out);
     let (mut command, said) = (with_data(800, &command), cluster.path("said"));
-    let _client = Node::spawn(command.stderr(std::fs::File::create(&said).unwrap()));
+    let client = Node::spawn(command.stderr(std::fs::File::create(&said).unwrap()));
     eventually("all are sent, and only the small one has ended", || {
         let jobs = succeed(&mut cluster.command(&["jobs", "--json"]));
         let counts = super::submitted::json(&jobs)["jobs"][0]["circuits"].clone();
@@ -430,6 +461,17 @@ fn large_inputs_that_are_sent_side_by_side_wait_alone() {
         );
         std::fs::read_to_string(small).is_ok_and(|it| !it.contains("cx"))
             && said.contains("would not fit in memory")
+    });
+
+    drop(client);
+    enlarge(&cluster, 1, "-d 3000000");
+    let job = only_job(&cluster);
+    // Their search would take minutes.
+    let _stopping = Node::spawn(&mut cluster.command(&["stop", &job.id]));
+    eventually("a large one is final", || {
+        let status = job.status();
+        assert_eq!(status["circuits"]["failed"], 0, "{status}");
+        (0..8).any(|place| status["details"][place]["state"] == "final")
     });
 }
 
@@ -503,8 +545,8 @@ fn a_client_that_is_killed_while_it_sends_holds_no_room() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_route_that_outgrows_its_node_fails_alone_and_the_node_stays_up() {
-    let cluster = capped(1, 1, "-d 800000");
+fn a_route_that_outgrows_its_node_waits_alone_for_a_larger_one() {
+    let cluster = capped(1, 1, "-d 500000");
     let (inputs, map) = (cluster.path("in"), cluster.path("map"));
     let mut dice = fastrand::Rng::with_seed(0);
     let gate = |_| {
@@ -515,28 +557,29 @@ fn a_route_that_outgrows_its_node_fails_alone_and_the_node_stays_up() {
     std::fs::create_dir(&inputs).unwrap();
     std::fs::write(
         inputs.join("large.qasm"),
-        text(&String::from_iter((0..30_000).map(gate))),
+        text(&String::from_iter((0..3_000).map(gate))),
     )
     .unwrap();
     std::fs::write(inputs.join("small.qasm"), text(&"cx q[0],q[1];".repeat(3))).unwrap();
     let line = (1..1_000).map(|it| format!("{} {it}\n{it} {0}\n", it - 1));
     std::fs::write(&map, String::from_iter(line)).unwrap();
-    let out = cluster.path("out");
 
-    let mut command = cluster.command(&["optimize", "--time=10m", "--layout=free"]);
-    command.arg("--coupling");
-    let output = command
-        .args([&map, &inputs])
-        .arg("--out")
-        .arg(&out)
-        .output()
-        .unwrap();
-    let report = report_in(&out);
-    let failure = &report["failures"][0];
-    assert!(
-        failure["error"].to_string().contains("once routed"),
-        "{output:?}"
-    );
-    assert!(failure["name"] == "large.qasm" && report["circuits"][0]["after"]["two_qubit"] == 1);
-    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let options = [
+        "--time=30s",
+        "--layout=free",
+        "--coupling",
+        map.to_str().unwrap(),
+    ];
+    let job = super::submitted::Submitted::new(&cluster, &options);
+    eventually("the large one waits, and says why", || {
+        let status = job.status();
+        assert_eq!(status["circuits"]["failed"], 0, "{status}");
+        let [large, small] = [0, 1].map(|place| &status["details"][place]);
+        large["error"].to_string().contains("once routed") && small["state"] == "final"
+    });
+    enlarge(&cluster, 1, "-d 4000000");
+    assert!(only_job(&cluster).run("stop").status.success());
+    eventually("it is final", || {
+        job.status()["details"][0]["state"] == "final"
+    });
 }

@@ -1,9 +1,10 @@
 //! From a circuit's stored files to what its search starts from.
 
 mod carrying;
+mod outgrown;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -25,8 +26,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+pub(super) use self::outgrown::Outgrown;
 use super::crashes::Marks;
-use super::tenure::{FIRST_EPOCH, NodeFault, Tenure};
+use super::tenure::{NodeFault, Tenure};
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
     ChosenLayout, Following, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe,
@@ -165,13 +167,20 @@ impl Tenure {
         let mut all = self.job.attached.lock().await;
         let library = match all.get(&attached.file.hash) {
             Some(library) => library.clone(),
-            None => block_in_place(|| self.node.libraries.checker(&text))
-                .map_err(anyhow::Error::msg)?
-                .library()
-                .clone(),
+            None => block_in_place(|| self.load_library(&text))?,
         };
         all.insert(attached.file.hash, library.clone());
         Recipe::from_bytes(&manifest.recipe, Some(library))
+    }
+
+    fn load_library(&self, text: &[u8]) -> anyhow::Result<Arc<Library>> {
+        let bytes = self.node.libraries.bytes_to_load(text);
+        if bytes > self.spare_bytes() {
+            let cause = anyhow!("its rule library needs about {} MiB", bytes >> 20);
+            return Err(cause.context(NodeFault::Memory));
+        }
+        let checker = self.node.libraries.checker(text);
+        Ok(checker.map_err(anyhow::Error::msg)?.library().clone())
     }
 
     /// Lowers the text, in the memory that control has set aside for it or in half of what the node has
@@ -254,6 +263,16 @@ impl Tenure {
                 lowered.earlier = earlier.and_then(|it| Some(proofs_in(&it).next()?.to_vec()));
                 let placers = (self.job.placers).get_or_init(|| Semaphore::new(self.node.cores));
                 let _turn = placers.acquire().await;
+                let (id, outgrown) = (self.fence.circuit, &self.node.outgrown);
+                if let Some(cause) = outgrown.cause(id, self.spare_bytes()) {
+                    return Err(anyhow!(cause).context(NodeFault::Memory));
+                }
+                let last_spare = AtomicU64::new(0);
+                let spare_bytes = || {
+                    last_spare.store(self.spare_bytes(), Relaxed);
+                    // The rest is for its search, and for the replicas on this node.
+                    last_spare.load(Relaxed) / 2
+                };
                 let place = || {
                     lowered.place(
                         recipe,
@@ -268,8 +287,7 @@ impl Tenure {
                             cores: (brief.threads as f64 / f64::from(brief.job_circuits))
                                 .min(self.node.cores as f64),
                             room: Room {
-                                // The rest is for its search, and for the replicas on this node.
-                                spare_bytes: &|| self.spare_bytes() / 2,
+                                spare_bytes: &spare_bytes,
                                 sharers: self.node.cores,
                             },
                             stop: &self.is_stopped,
@@ -279,7 +297,10 @@ impl Tenure {
                 };
                 let placed = marks.around(|| block_in_place(place)).await;
                 placed.map_err(|cause| match cause.is::<Overgrown>() {
-                    true => self.blame_crowding(dossier, cause),
+                    true => {
+                        outgrown.note(id, last_spare.load(Relaxed), format!("{cause:#}"));
+                        cause.context(NodeFault::Memory)
+                    }
                     false => cause,
                 })
             }
@@ -364,21 +385,5 @@ impl Tenure {
         Ok(block_in_place(|| {
             learned::usable_in(&bytes, &original.checker, || Instant::now() < until)
         }))
-    }
-}
-
-impl Tenure {
-    /// Adds [`NodeFault::Memory`] to the `cause` that a route does not fit, if another node may have the room. Control
-    /// cannot foresee the size of a route, so it would have an idle node try for ever.
-    fn blame_crowding(&self, dossier: &Dossier, cause: anyhow::Error) -> anyhow::Error {
-        /// So many others are tried after a crowded node.
-        const OTHER_NODES: u32 = 3;
-        let tries = self.fence.epoch.saturating_sub(FIRST_EPOCH) / 2;
-        let is_crowded = self.spare_bytes() < self.node.ceiling_bytes / 2;
-        let has_fitted = dossier.brief.circuit.first_cost().is_some();
-        match has_fitted || is_crowded && tries < OTHER_NODES && !self.time_left().is_zero() {
-            true => cause.context(NodeFault::Memory),
-            false => cause,
-        }
     }
 }

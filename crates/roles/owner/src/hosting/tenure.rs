@@ -292,6 +292,10 @@ impl Tenure {
                 let postpone = Command::Postpone(self.fence, groups.clone());
                 return drop(commit(&self.node.client, postpone).await);
             }
+            Err(ref cause) if let Some(&size) = cause.downcast_ref() => {
+                let waiting = Command::AwaitRoom(self.fence, size);
+                return drop(commit(&self.node.client, waiting).await);
+            }
             Err(cause) if is_trouble(&cause) => {
                 tracing::warn!(circuit = ?self.fence.circuit, "an owner gives up: {cause:#}");
                 let decline = Command::Decline(self.fence, reason(&cause));

@@ -37,6 +37,8 @@ const GATHERED: &[u8] = b"gathered";
 const SAVING: (Duration, u64) = (Duration::from_secs(5), 3);
 /// A circuit that is to be cut may be too large for any one group. What is carried has this long to get one.
 const OPENING: Duration = Duration::from_secs(60);
+/// An owner that finds no room for its first round in so long gives its own back, and has control wait for both.
+const FIRST_ROOM: Duration = Duration::from_secs(2);
 /// Control takes less to commit a round, even with an election.
 const CONTROL_OVERDUE: Duration = Duration::from_secs(5);
 
@@ -45,6 +47,15 @@ type Founded = Vec<(GroupSpec, Unlisted)>;
 /// Whether the regions that `round` has ended can have nothing beyond its picks.
 pub(crate) fn has_gathered_parent(round: &Round) -> bool {
     round.old.is_empty() || round.note == GATHERED
+}
+
+fn room_for(line: &Line) -> regraft_control::UnplacedRound {
+    let roots = line.regions.iter().map(|it| it.root.circuit());
+    let sizes = Vec::from_iter(roots.map(|it| regraft_node::replica_bytes(it)));
+    regraft_control::UnplacedRound {
+        largest_bytes: sizes.iter().copied().max().unwrap_or(0),
+        all_bytes: sizes.iter().sum(),
+    }
 }
 
 /// What the stewards of some regions have learnt, by each one's `tallies`. With none, the next round has a
@@ -88,6 +99,8 @@ impl Owner {
         };
         let original = self.following.checked.original();
         self.following.account.lock().has_carried_layout = original.has_carried_layout();
+        // One that has carried gain to give stays, to give that.
+        let may_leave = carried.is_none() && self.mandate.local.is_none();
         if let Some(carried) = carried {
             let left = self.search_end().saturating_duration_since(Instant::now());
             let tries =
@@ -122,10 +135,16 @@ impl Owner {
             Some(plan) => self.cut(plan, &whole, &[None]).await?,
             None => whole.uncut(),
         };
-        let founded = self
-            .found(&line, rewrites, Duration::MAX)
-            .await
-            .context(REFUSED)?;
+        let waiting = match may_leave {
+            true => FIRST_ROOM.min(self.search_end().saturating_duration_since(Instant::now()) / 2),
+            false => Duration::MAX,
+        };
+        let founded = match self.found(&line, rewrites, waiting).await {
+            Err(cause) if cause.lacks_memory() => {
+                return Err(work_on(self.following.checked.size(), || room_for(&line)).into());
+            }
+            founded => founded.context(REFUSED)?,
+        };
         self.open(line, founded, round(self.terms(plan)), has_rewrites)
             .await
     }

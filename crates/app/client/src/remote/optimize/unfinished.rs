@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use regraft_control::Holdup;
 use regraft_job::pace::first_turns;
 use regraft_owner::pace::overhead;
 use regraft_report::{Part, StopReason};
@@ -334,8 +333,9 @@ impl Run<'_> {
         let trips = overhead(self.following.round_trip(), false);
         let is_ample = self.standing.elapsed() >= AMPLE_START + turns + trips;
         if let Some(holdup) = progress.holdup.as_ref().filter(|_| is_late) {
-            let lack =
-                matches!(holdup, Holdup::NoRoom(_)).then_some("the cluster lacks the memory: ");
+            let lack = holdup
+                .is_lack_of_room()
+                .then_some("the cluster lacks the memory: ");
             return Some(format!("{}{holdup}", lack.unwrap_or_default()));
         }
         let (what, why) = match (progress.is_uploaded(), progress.is_open()) {

@@ -113,6 +113,8 @@ fn is_for_clients(command: &Command) -> bool {
     matches!(
         command,
         Submit(..)
+            | SubmitPart { .. }
+            | UseLibrary(..)
             | Attest(..)
             | Upload(..)
             | Stop(..)
