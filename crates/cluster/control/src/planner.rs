@@ -206,9 +206,11 @@ impl Planner {
 
     /// The part of a plan that cannot wait for the next: owners for the circuits that have none.
     pub fn plan_first_owners(&self, state: &State, now_ms: u64) -> Vec<Command> {
-        match state.index.unowned.is_empty() {
-            true => Vec::new(),
-            false => owners::plan(state, &state.index.unowned, self, now_ms).commands,
+        /// This follows every proposal, so more wait for a whole plan.
+        const MOST_CIRCUITS: usize = 2_048;
+        match state.index.unowned.len() {
+            1..=MOST_CIRCUITS => owners::plan(state, &state.index.unowned, self, now_ms).commands,
+            _ => Vec::new(),
         }
     }
 

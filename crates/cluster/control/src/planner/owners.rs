@@ -5,7 +5,7 @@ mod room;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use self::room::{Claim, Room};
+use self::room::{Claim, Records, Room};
 use super::Planner;
 use super::progress::{absence, lack_of_replicas};
 use crate::command::{Command, Fence};
@@ -60,12 +60,13 @@ fn candidates(state: &State, planner: &Planner) -> Vec<Candidate> {
         let circuit = state.circuit(id).ok().filter(|it| it.split.is_some())?;
         Some(circuit.input?.owner_bytes)
     };
+    let records = Records::of(state);
     Vec::from_iter(able.map(|(&id, node)| {
         let cores = planner.progress.load(id).cores.max(node.profile.threads);
         Candidate {
             id,
             memory_bytes: node.profile.memory_bytes,
-            free_bytes: state.free_bytes(id),
+            free_bytes: state.free_bytes(id).saturating_sub(records.bytes_on(id)),
             owner_bytes: state.index.load(id).owner_bytes,
             split_bytes: state
                 .index
@@ -205,7 +206,7 @@ impl Decisions {
     }
 
     fn fill(&mut self, state: &State, mut vacancies: Vec<Vacancy>, planner: &Planner, now_ms: u64) {
-        vacancies.sort_by_key(|it| {
+        vacancies.sort_by_cached_key(|it| {
             let job = &state.jobs()[&it.fence.circuit.job];
             let priority = Reverse(job.submission.priority);
             let is_new = job.circuits[it.fence.circuit.place as usize]

@@ -126,6 +126,22 @@ fn an_urgent_job_has_just_enough_others_suspended_and_they_go_on_after_it() {
 }
 
 #[test]
+fn the_records_of_many_circuits_leave_less_room_but_never_none() {
+    let admitted = |others: u32| {
+        let mut fleet = fleet(5);
+        (0..others).for_each(|_| _ = fleet.submit(100_000));
+        let circuits = job(&mut fleet, 0, &[10; 60]);
+        fleet.step();
+        owned(&fleet, &circuits).len()
+    };
+    let [idle, full, overfull] = [0, 1, 3].map(admitted);
+    assert!(
+        idle > 2 * full && full > overfull && overfull > 0,
+        "{idle} {full} {overfull}"
+    );
+}
+
+#[test]
 fn libraries_take_turns_and_each_counts_once() {
     let mut fleet = fleet(5);
     let with_library = |fleet: &mut Fleet, priority, (number, mib): (u8, u64)| {
