@@ -4,8 +4,10 @@
 
 **Symptom.** Five storing nodes and a worker with over twice their memory all lacked inodes around the deadline, and each declined the circuit. The five were mended. Control then tried only the worker, and the circuit stayed postponed.
 
-**Cause.** It seems that control keeps to the node with far more memory once all have declined, though they lacked disk.
+**Cause.** After repeated declines, the planner kept to nodes with half of the largest memory, whatever the nodes had lacked. Its other preferences, for storing nodes and against stewards, shut nodes out for good in the same way.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** Once all nodes with room have declined, every other try goes round them all, with no preference.
 
-**Test.** None.
+**Cost.** A circuit that only the largest node can hold is tried there half as often.
+
+**Test.** `a_circuit_that_all_have_declined_is_tried_on_each_again_whatever_its_kind_and_size` (control).

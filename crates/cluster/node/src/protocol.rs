@@ -167,6 +167,8 @@ pub(crate) enum Answer {
     Done,
     Census(Vec<Seating>),
     Membership(Told),
+    /// The node has this lag, and the save must wait with its sender.
+    Overloaded(std::time::Duration),
 }
 
 /// The body of a reply.

@@ -1,7 +1,8 @@
 //! Cores and processor time.
 //!
 //! Simulated time stands still while code computes. So a search cannot run until a moment there. It
-//! runs for [`tries_in`] its time, and then [spends](spend) the time that those stand for.
+//! runs for [`tries_in`] its time, and then [spends](spend) the time that those stand for. Other work is
+//! [charged](charge) by its size.
 
 use std::num::NonZero;
 use std::sync::atomic::AtomicBool;
@@ -29,6 +30,31 @@ pub fn spend(tries: u64, stop: &AtomicBool) {
     if let Some(simulator) = simulator::current() {
         simulator.spend(tries, stop);
     }
+}
+
+/// Lets the time pass that checking or weighing so many `bytes` takes. On a real machine that passes by itself.
+pub async fn charge(bytes: u64) {
+    let cost = simulator::current().map(|it| (it, it.time_for(bytes)));
+    if let Some((simulator, time)) = cost.filter(|it| !it.1.is_zero()) {
+        simulator.occupy(time).await;
+    }
+}
+
+/// The same on a thread, which must hold no lock.
+pub fn charge_thread(bytes: u64) {
+    if let Some(simulator) = simulator::current() {
+        simulator::wait_for(simulator, charge(bytes));
+    }
+}
+
+/// Keeps the calling thread busy until it has had a core for `time`.
+pub fn occupy(time: Duration) {
+    if let Some(simulator) = simulator::current() {
+        return simulator::wait_for(simulator, simulator.occupy(time));
+    }
+    let used = || read(ClockId::CLOCK_THREAD_CPUTIME_ID);
+    let end = used().map(|it| it + time);
+    while used() < end {}
 }
 
 /// The processor time of all of this process's threads.

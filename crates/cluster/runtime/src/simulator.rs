@@ -59,6 +59,10 @@ pub trait Simulator: Sync {
     fn tries_in(&self, time: Duration) -> u64;
     /// Keeps the calling thread busy for as long as `tries` take, or until `stop` is set.
     fn spend(&self, tries: u64, stop: &AtomicBool);
+    /// How long a core takes over so many `bytes` of any work but search.
+    fn time_for(&self, bytes: u64) -> Duration;
+    /// Ends once it has had a core for `time`. It shares the machine's cores with all others of its kind.
+    fn occupy(&self, time: Duration) -> BoxFuture<'static, ()>;
     /// The memory that the process has resident.
     fn resident_bytes(&self) -> u64;
     /// The memory that it may have resident.

@@ -4,6 +4,7 @@ mod advice;
 mod circuits;
 mod holdups;
 mod nodes;
+mod overload;
 mod results;
 mod samples;
 mod survey;

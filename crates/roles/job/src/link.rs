@@ -20,7 +20,7 @@ const INQUIRIES: usize = 32;
 
 /// The [grace](grace_ms) of the client's cluster.
 pub fn cluster_grace_ms(client: &Client) -> u64 {
-    grace_ms(client.cluster().map_or(1, |it| it.members().len()))
+    grace_ms(client.cluster_size())
 }
 
 /// Asks one node, once.
@@ -31,6 +31,22 @@ pub async fn ask_node(
     ask: &Ask,
 ) -> Result<Answer, Error> {
     send(client, node, group, ask.to_bytes().into()).await
+}
+
+/// Has `node` pass a request on to the replica of `group` in `seat`.
+pub async fn ask_through(
+    client: &Client,
+    node: &NodeName,
+    (group, seat): (GroupId, u8),
+    ask: &Ask,
+) -> Result<Answer, Error> {
+    ask_node(
+        client,
+        node,
+        group,
+        &Ask::Through(seat, ask.to_bytes().into()),
+    )
+    .await
 }
 
 async fn send(
@@ -136,9 +152,25 @@ impl StewardLink {
             }
             if !self.look_for_successor(term, need).await && self.new_holder_of(term).await? == node
             {
-                return None;
+                return self.ask_around(ask, term, need).await;
             }
         }
+    }
+
+    /// Asks the steward of `term`, which is out of this node's reach, through another replica. As long as those
+    /// reach it, none takes over. Only work is worth that.
+    async fn ask_around(&self, ask: &Ask, term: Term, need: Need) -> Option<Answer> {
+        let spec = self.client.current(&self.spec);
+        let absent = self.client.absent(&spec);
+        let is_cut = matches!(need, Need::Work { .. }) && absent.contains(&self.holder_of(term)?);
+        let others = (spec.replicas.iter()).filter(|it| is_cut && !absent.contains(it));
+        let node = others.choose(&mut rng())?;
+        let answer = tokio::select! {
+            biased;
+            answer = ask_through(&self.client, node, (spec.id, term.seat), ask) => answer.ok()?,
+            () = self.overtaken(term, need) => return None,
+        };
+        Some(answer).filter(|it| !matches!(it, Answer::Elsewhere(_)))
     }
 
     /// The node of `term`, after a look whether seats have moved or been added.

@@ -51,8 +51,6 @@ pub enum Ask {
         /// The term whose steward has left the asker waiting, if it needs one to go on.
         overdue: Option<Term>,
     },
-    /// Answered by [`Answer::Ballast`], by any node.
-    Echo,
     /// Answered by [`Answer::Vitals`], by any node.
     Vitals,
     /// Answered by [`Answer::Unreached`], by any node.
@@ -64,8 +62,9 @@ pub enum Ask {
     /// Answered by [`Answer::Done`], by any replica. The search is over and its steward is silent, so this one is
     /// to weigh the saved diffs as well, with no term of its own.
     Weigh,
-    /// Passed on as [`Ask::Tally`] to the replica in this seat, which the asker cannot reach. Any replica does so.
-    TallyAt(u8),
+    /// An encoded request for the replica in this seat, which the asker cannot reach. Any replica passes it on, or
+    /// else answers [`Answer::Elsewhere`].
+    Through(u8, Bytes),
     /// Answered like [`Ask::Weighing`]. A reader waits, so a steward is to review the saved diffs though others still come.
     Review,
 }
@@ -235,8 +234,8 @@ pub enum Answer {
     Ballast(Bytes),
     /// Takes its place for a [probe](Call::Probe) whose diffs are yet to be reviewed.
     Unreviewed(Bytes),
-    /// The share of a core that the node has just spent on all but search.
-    Vitals(f32),
+    /// How the node is doing, and as much as [`Answer::Ballast`].
+    Vitals(Vitals, Bytes),
     /// The nodes that were down when this one last tried them.
     Unreached(Vec<NodeName>),
     /// The latest term that the replica knows of.
@@ -254,6 +253,18 @@ pub enum Answer {
     Sample(Box<Tile>),
 }
 
+/// The reading of a node's lag, in seconds.
+pub const LAG_READING: &str = "lag_seconds";
+
+/// What a node has just measured of itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    /// The share of a core that it has spent on all but search.
+    pub share: f32,
+    /// For how long its work waits for a core, and then for its disk.
+    pub lag_ms: u64,
+}
+
 const BALLAST: Bytes = Bytes::from_static(&[0; 48 << 10]);
 
 impl Answer {
@@ -266,9 +277,9 @@ impl Answer {
         }
     }
 
-    /// The answer that measures a link.
-    pub fn ballast() -> Self {
-        Self::Ballast(BALLAST)
+    /// The answer with `vitals`, which measures the link too.
+    pub fn with_vitals(vitals: Vitals) -> Self {
+        Self::Vitals(vitals, BALLAST)
     }
 
     /// The answer to a probe.

@@ -18,6 +18,9 @@ const UPLOADS: usize = 32;
 /// With this for each running circuit, a process asks for 1,000 quotes a second at most.
 const PAUSE_PER_CIRCUIT: Duration = Duration::from_millis(1);
 
+/// A simulated core is charged a byte for each gate. Some work gives no true count.
+const MOST_CHARGED_GATES: usize = 10_000;
+
 /// Is held until a page has been taken.
 pub(crate) type PageRoom = OwnedSemaphorePermit;
 
@@ -27,7 +30,10 @@ pub struct Capacity {
     /// Is held while waiting for a core, unless the circuit is closing. So those that are pass all others but one.
     line: Arc<Mutex<()>>,
     is_closing: watch::Sender<bool>,
+    /// That of the node, and that of the owners' own line. They may have fewer cores than the machine, so the second
+    /// is no reason to hold back saves or to move a steward.
     lag: Lag,
+    own_lag: Lag,
     questions: Arc<Semaphore>,
     pages: Arc<Semaphore>,
     pub(crate) uploads: Arc<Semaphore>,
@@ -40,13 +46,14 @@ impl Capacity {
         Self::of_node(cores, pages, Lag::default())
     }
 
-    /// The same on a node, whose `lag` counts the waits for those cores.
+    /// The same on a node with this `lag`.
     pub(crate) fn of_node(cores: usize, pages: usize, lag: Lag) -> Arc<Self> {
         Arc::new(Self {
             cores: Arc::new(Semaphore::new(cores)),
             line: Arc::default(),
             is_closing: watch::Sender::new(false),
             lag,
+            own_lag: Lag::default(),
             questions: Arc::new(Semaphore::new(QUESTIONS)),
             pages: Arc::new(Semaphore::new(pages)),
             uploads: Arc::new(Semaphore::new(UPLOADS)),
@@ -61,6 +68,7 @@ impl Capacity {
             line: self.line.clone(),
             is_closing: watch::Sender::new(false),
             lag: self.lag.clone(),
+            own_lag: self.own_lag.clone(),
             questions: self.questions.clone(),
             pages: self.pages.clone(),
             uploads: self.uploads.clone(),
@@ -73,9 +81,9 @@ impl Capacity {
         self.is_closing.send_replace(true);
     }
 
-    /// For how long the node's work waits for a core.
+    /// For how long an owner's work, or any other on its node, waits for a core.
     pub fn lag(&self) -> Duration {
-        self.lag.get()
+        self.lag.get().max(self.own_lag.get())
     }
 
     /// Says how many circuits have yet to finish.
@@ -122,7 +130,7 @@ impl Capacity {
 
     /// Waits for a turn at checking or writing. More threads than cores would only take memory.
     pub async fn core(&self) -> SemaphorePermit<'_> {
-        let (_wait, mut is_closing) = (self.lag.wait(), self.is_closing.subscribe());
+        let (_wait, mut is_closing) = (self.own_lag.wait(), self.is_closing.subscribe());
         let _first_in_line = tokio::select! {
             biased;
             _ = is_closing.wait_for(|it| *it) => None,
@@ -134,6 +142,7 @@ impl Capacity {
     /// Does `work` on so many `gates` in such a turn. Other tasks go on meanwhile.
     pub(crate) async fn compute<T>(&self, gates: usize, work: impl FnOnce() -> T) -> T {
         let _core = self.core().await;
+        regraft_runtime::cpu::charge(gates.min(MOST_CHARGED_GATES) as u64).await;
         work_on(gates, work)
     }
 }

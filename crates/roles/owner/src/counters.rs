@@ -26,7 +26,7 @@ pub(crate) enum Unreached {
 
 /// The tally of the replica in `seat`, from the first of its peers that gets it.
 async fn tally_by_peers(client: &Client, spec: &GroupSpec, seat: Seat) -> Option<Tally> {
-    let ask = &Ask::TallyAt(seat.0);
+    let ask = &Ask::Through(seat.0, regraft_store::Wire::to_bytes(&Ask::Tally).into());
     let peers = spec.seats().filter(|it| it.0 != seat);
     let mut answers: FuturesUnordered<_> =
         (peers.map(|(_, node)| ask_node(client, node, spec.id, ask))).collect();

@@ -3,25 +3,23 @@
 mod host;
 mod probe;
 mod roll_call;
+mod vitals;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::Context;
 use regraft_job::cpu::SearchClocks;
-use regraft_job::link::ask_node;
 use regraft_job::protocol::{Answer, Ask, Call, Quote, Term, Weighing};
-use regraft_node::{Client, GroupHandle, Reading};
+use regraft_node::{Bytes, Client, GroupHandle, Reading};
 use regraft_runtime::collections::HashMap;
 use regraft_runtime::cpu;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::Handle;
 use regraft_runtime::thread::Pool;
-use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{GroupId, Wire};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use self::host::{Input, Notices, Resources, StewardHost};
 use self::roll_call::is_cut_off;
@@ -31,12 +29,8 @@ const MAX_QUEUED_ASKS: usize = 4_096;
 /// The bounds on the threads that all stewards share. One that builds a large graph keeps its own
 /// for seconds.
 const THREADS: (usize, usize) = (3, 16);
-/// For how long a node measures itself when it is asked how busy it is.
-const VITALS: Duration = Duration::from_millis(250);
-
-/// A starved process runs in bursts, within one of which it is as quick as any. So a test of its
-/// speed is answered after this.
-const BURST: Duration = Duration::from_millis(30);
+/// A node builds one large graph that it has taken over at a time, for each so many cores.
+const CORES_A_REBUILDING: usize = 2;
 
 #[derive(Clone)]
 struct Mailbox {
@@ -50,6 +44,7 @@ pub struct Stewards {
     runtime: Handle,
     resources: Arc<Resources>,
     mailboxes: Mutex<HashMap<GroupId, Mailbox>>,
+    vitals: vitals::Gauge,
     /// The processor time of the node's search threads.
     pub search_clocks: SearchClocks,
 }
@@ -68,8 +63,10 @@ impl Stewards {
                 client,
                 threads: threads.context("cannot start the extractors' threads")?,
                 takeovers: AtomicU64::new(0),
+                rebuilding: Semaphore::new(cores.div_ceil(CORES_A_REBUILDING).max(1)),
             }),
             mailboxes: Mutex::default(),
+            vitals: Default::default(),
             search_clocks: SearchClocks::default(),
         })
     }
@@ -121,38 +118,41 @@ impl Stewards {
     pub async fn answer(&self, group: GroupId, request: &[u8]) -> Vec<u8> {
         let mailbox = self.mailboxes.lock().get(&group).cloned();
         let ask = Ask::from_bytes(request);
-        if let Ok(Ask::Echo | Ask::Probe(_)) = ask {
-            tokio::time::sleep(BURST).await;
-        }
         let answer = match (ask, mailbox) {
-            (Ok(Ask::Echo), _) => Answer::ballast(),
             // However busy or quick it is, it can save nothing.
             (Ok(Ask::Vitals | Ask::Probe(_)), Some(mailbox))
-                if is_cut_off(&self.resources.client, &mailbox.group) =>
+                if is_cut_off(&self.resources.client, &mailbox.group)
+                    || !mailbox.group.status().ready =>
             {
                 Answer::Elsewhere(mailbox.notices.lock().term)
             }
-            (Ok(Ask::Vitals), _) => Answer::Vitals(self.service_share().await),
+            (Ok(Ask::Vitals), _) => {
+                let vitals = self
+                    .vitals
+                    .read(&self.resources.client, &self.search_clocks);
+                Answer::with_vitals(vitals.await)
+            }
             (Ok(Ask::Unreached), _) => Answer::Unreached(self.resources.client.unreached()),
-            (Ok(Ask::TallyAt(seat)), Some(mailbox)) => (self.tally_at(&mailbox.group, seat).await)
-                .unwrap_or_else(|| Answer::Elsewhere(mailbox.notices.lock().term)),
+            (Ok(Ask::Through(seat, request)), Some(mailbox)) => {
+                match self.pass_on(&mailbox.group, seat, request).await {
+                    Some(answer) => return answer.into(),
+                    None => Answer::Elsewhere(mailbox.notices.lock().term),
+                }
+            }
             (Ok(ask), Some(mailbox)) => return mailbox.answer(ask).await,
             _ => Answer::Elsewhere(Term::default()),
         };
         answer.to_bytes()
     }
 
-    async fn tally_at(&self, group: &GroupHandle, seat: u8) -> Option<Answer> {
+    /// The encoded answer of the replica in `seat`, if this node reaches it. No request is passed on twice.
+    async fn pass_on(&self, group: &GroupHandle, seat: u8, request: Bytes) -> Option<Bytes> {
+        if matches!(Ask::from_bytes(&request).ok()?, Ask::Through(..)) {
+            return None;
+        }
         let node = group.spec().replicas.get(usize::from(seat))?.clone();
-        let client = &self.resources.client;
-        let tally = ask_node(client, &node, group.id(), &Ask::Tally).await;
-        tally.ok()
-    }
-
-    async fn service_share(&self) -> f32 {
-        let (began, began_s) = (Instant::now(), self.search_clocks.service_seconds());
-        tokio::time::sleep(VITALS).await;
-        ((self.search_clocks.service_seconds() - began_s) / began.elapsed().as_secs_f64()) as f32
+        let answer = (self.resources.client).call_service(&node, group.id(), request);
+        answer.await.ok()
     }
 }
 
@@ -221,7 +221,7 @@ impl Mailbox {
                 }
                 Answer::Weighing(it)
             }),
-            Ask::Echo | Ask::Vitals | Ask::Unreached | Ask::TallyAt(_) => elsewhere(),
+            Ask::Vitals | Ask::Unreached | Ask::Through(..) => elsewhere(),
         };
         answer.to_bytes()
     }

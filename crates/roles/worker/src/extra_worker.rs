@@ -3,6 +3,7 @@
 //! A first pass may take minutes, and one that is cut short is mostly lost. So a node whose workers
 //! are all busy in that way lets an *extra worker* share their cores, until one of them is done with its tile.
 //! An urgent job gets one *beside* each such worker that it has a right to, with most of that worker's core.
+//! A job that has workers elsewhere gets none, unless it is due much sooner: more threads only slow each first pass.
 //! New jobs for which the node lacks the memory to start one share those that are beside nobody.
 
 use std::sync::Arc;
@@ -19,6 +20,9 @@ const SURE_EXTRA_WORKERS: usize = 4;
 /// What it must have spare for each, to have more. They start together and grow later, so those that
 /// run are counted again. One with a tile of 50,000 gates maps a third of this.
 const EXTRA_WORKER_BYTES: u64 = 128 << 20;
+
+/// A job is pressed if the node's workers have so many times as long for theirs.
+const PRESSING: u32 = 2;
 
 pub(crate) fn is_among<'a>(
     job: &Arc<OpenJob>,
@@ -80,6 +84,17 @@ impl Drop for ExtraWorker {
 }
 
 impl WorkerPool {
+    /// Whether `ward` is worth slowing the node's own workers for. That is so if nobody is known to search its job.
+    /// For one that is pressed, the node at most doubles its threads.
+    pub(crate) fn merits_extra_worker(&self, ward: &CircuitHandle) -> bool {
+        let has_workers =
+            |it: &Arc<CircuitHandle>| Arc::ptr_eq(&it.job, &ward.job) && it.is_touched();
+        let is_pressed = |it: &Arc<CircuitHandle>| it.time_left() > PRESSING * ward.time_left();
+        let extra_workers = self.extra_workers.lock().iter().flatten().count();
+        !self.circuits().iter().any(has_workers)
+            || (extra_workers < self.threads && self.in_hand().iter().any(is_pressed))
+    }
+
     /// Calls one of the extra workers away to `job`, unless that has its own.
     pub(crate) fn share_extra_workers(&self, job: &Arc<OpenJob>) {
         let extra_workers = self.extra_workers.lock();
@@ -178,6 +193,34 @@ mod tests {
     #[tokio::test]
     async fn each_of_many_new_jobs_gets_one_extra_worker() {
         assert_eq!(relieved(100, 16_000), 100);
+    }
+
+    #[tokio::test]
+    async fn a_job_that_has_workers_elsewhere_gets_one_extra_worker_and_only_if_it_is_pressed() {
+        let pool = Fixture::new(&Host::in_process(), 1).pool;
+        let job = || Arc::new(OpenJob::new(&pool.client, &opening("a", 1)));
+        let circuit = |job| Arc::new(CircuitHandle::new(&pool.client, job, &opening("a", 1)));
+        let other = job();
+        let [own, ward, sibling] = [job(), other.clone(), other].map(circuit);
+        pool.set_circuits(Some(vec![own.clone(), ward.clone(), sibling.clone()]));
+        *pool.enlist(None).circuit.lock() = Some(own);
+        assert!(pool.merits_extra_worker(&ward));
+
+        sibling.hear(Some(regraft_job::protocol::Quote {
+            is_searched: true,
+            ..Default::default()
+        }));
+        assert!(!pool.merits_extra_worker(&ward));
+
+        let due_ms = ward.job.now_ms() + ward.time_left().as_millis() as u64 / 3;
+        ward.retime(due_ms, due_ms);
+        assert!(pool.merits_extra_worker(&ward));
+        let purpose = Purpose {
+            job: job(),
+            beside: None,
+        };
+        let _seated = pool.seat_extra_worker(purpose, 0);
+        assert!(!pool.merits_extra_worker(&ward));
     }
 
     #[tokio::test]

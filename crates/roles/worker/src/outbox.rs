@@ -27,6 +27,8 @@ use crate::pool::WorkerPool;
 const GRACE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(250);
 const MOST_PATIENCE: Duration = Duration::from_secs(30);
+/// A save also gets so many times as long as the last one took, so that none is sent twice just because all are slow.
+const LATE_FACTOR: u32 = 12;
 /// One that takes so long is logged, which shows when a group has saved again after a fault.
 const SLOW_SAVE: Duration = Duration::from_secs(2);
 /// What a busy replica on a slow machine checks.
@@ -230,7 +232,8 @@ impl Courier {
     fn patience(&self, batch: &Batch) -> Duration {
         let grace_ms = cluster_grace_ms(&self.outbox.pool.client);
         let usual_ms = 2 * turn_ms(self.circuit.crowd()) + u64::from(load(batch)) / STEPS_A_MS;
-        MOST_PATIENCE.min(Duration::from_millis(4 * usual_ms + 2 * grace_ms))
+        let lately = LATE_FACTOR * self.outbox.pool.client.save_time();
+        MOST_PATIENCE.min(Duration::from_millis(4 * usual_ms + 2 * grace_ms) + lately)
     }
 
     async fn save(&self, batch: Batch, patience: Duration) -> Result<(), Error> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use regraft_check::Checker;
 use regraft_job::builtin;
 use regraft_job::learned;
-use regraft_job::protocol::{Ask, Term, WORKERS_READING};
+use regraft_job::protocol::{Ask, LAG_READING, Term, WORKERS_READING};
 use regraft_node::{Client, GroupSpec, Host, NodeName, Reading};
 use regraft_rules::LibraryId;
 use regraft_runtime::collections::HashMap;
@@ -414,6 +414,11 @@ impl WorkerPool {
                 "outbox_bytes",
                 "Diffs that wait to be saved",
                 self.outbox_bytes.load(Relaxed) as f64,
+            ),
+            Reading::gauge(
+                LAG_READING,
+                "For how long its work waits for a core",
+                self.host.lag().get().as_secs_f64(),
             ),
             Reading::counter("search_seconds", "Processor time spent searching", search_s),
             Reading::counter(

@@ -4,7 +4,7 @@
 //! that control names, which asks after it until its first search is reported, since a lease's holder may
 //! starve or die. More do so later, in case that node is
 //! away or busy, and in the end all that hear of it. A ward of another job than the node's workers have calls one of them away, or else
-//! gets an [extra worker](super::extra_worker).
+//! may get an [extra worker](super::extra_worker).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -121,7 +121,7 @@ impl WorkerPool {
                 if waited >= notice / 2 {
                     self.summon(ward.opened + notice, false);
                 }
-                if waited >= 2 * notice {
+                if waited >= 2 * notice && self.merits_extra_worker(&ward) {
                     self.start_extra_worker(ward.job.clone(), None);
                 }
             }

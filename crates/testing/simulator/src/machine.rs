@@ -15,10 +15,14 @@ pub struct MachineId(pub(crate) usize);
 /// What a machine is like. It may change at any time.
 #[derive(Clone, Copy, Debug)]
 pub struct Hardware {
-    /// How many cores it says that it has. Each thread runs as if it had one to itself.
+    /// How many cores it says that it has. Each search runs as if it had one to itself, and other work shares them.
     pub cores: usize,
     /// The speed of a search. A real core makes about 2,000, so this sets what a run costs.
     pub tries_per_ms: u64,
+    /// What a core takes for each byte of any work but search. By default that takes no time.
+    pub time_a_byte: Duration,
+    /// So many threads of other programs share the cores with that work.
+    pub busy_loops: usize,
     /// A sync takes any time up to this.
     pub longest_sync: Duration,
     /// While this is set, no sync ends.
@@ -38,6 +42,8 @@ impl Default for Hardware {
         Self {
             cores: 1,
             tries_per_ms: 10,
+            time_a_byte: Duration::ZERO,
+            busy_loops: 0,
             longest_sync: Duration::from_millis(5),
             is_disk_stalled: false,
             is_disk_failing: false,

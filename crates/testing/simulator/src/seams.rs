@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
@@ -22,6 +23,8 @@ use crate::{Hardware, state};
 const BEGINNING: Duration = Duration::from_secs(1_798_761_600);
 /// How often a search looks whether it must stop, and a stalled disk whether it still is.
 const LOOK_GAP: Duration = Duration::from_millis(10);
+/// How often the cores are shared out anew.
+const SHARING_GAP: Duration = Duration::from_millis(1);
 
 pub(crate) struct Seams;
 
@@ -98,6 +101,27 @@ impl Simulator for Seams {
                 }
             }
         }));
+    }
+
+    fn time_for(&self, bytes: u64) -> Duration {
+        hardware().time_a_byte.mul_f64(bytes as f64)
+    }
+
+    fn occupy(&self, mut time: Duration) -> BoxFuture<'static, ()> {
+        let occupant = Process::current().threads.occupants.clone();
+        Box::pin(async move {
+            while !time.is_zero() {
+                sleep(SHARING_GAP).await;
+                let rivals = Arc::strong_count(&occupant) - 1 + hardware().busy_loops;
+                let share = (hardware().cores as f64 / rivals as f64).min(1.0);
+                let slice = SHARING_GAP.mul_f64(share).min(time);
+                (Process::current().threads.cpu_time).update(|it| it + slice);
+                if let Some(thread) = Thread::running() {
+                    thread.cpu_time.update(|it| it + slice);
+                }
+                time -= slice;
+            }
+        })
     }
 
     fn resident_bytes(&self) -> u64 {

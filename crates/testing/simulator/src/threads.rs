@@ -74,6 +74,8 @@ pub(crate) struct Threads {
     /// Those that have found a mutex locked. They look again whenever another thread has run.
     locked_out: RefCell<Vec<Waker>>,
     pub cpu_time: Cell<Duration>,
+    /// Each piece of work that occupies a core holds a clone.
+    pub occupants: std::sync::Arc<()>,
 }
 
 impl Threads {

@@ -281,6 +281,12 @@ fn choose<'a>(
         let admits = trouble.admission(state, due_ms, now_ms);
         roomy.retain(|it| admits(it.id, it.memory_bytes));
         prefer(&mut roomy, 1, |it| !trouble.nodes.contains(&it.id));
+        // Only a try shows that a node is mended, so once all have declined, every other try goes round them all.
+        let tries = epoch as usize / 2;
+        if tries % 2 == 1 && roomy.iter().all(|it| trouble.nodes.contains(&it.id)) {
+            let turn = (tries / 2).checked_rem(roomy.len())?;
+            return Some(roomy.swap_remove(turn));
+        }
         // It may need more than was thought.
         let most_bytes = roomy.iter().map(|it| it.memory_bytes).max()?;
         let is_repeated = trouble.first_ms < trouble.last_ms;

@@ -75,6 +75,25 @@ fn a_circuit_that_every_owner_declines_is_tried_ever_more_seldom_and_stays_postp
 }
 
 #[test]
+fn a_circuit_that_all_have_declined_is_tried_on_each_again_whatever_its_kind_and_size() {
+    let mut fleet = spot_fleet(5, 1, 1);
+    fleet
+        .run(Command::Join(
+            Profile {
+                memory_bytes: 64_000 * MIB,
+                ..profile(99, 0)
+            },
+            0,
+        ))
+        .unwrap();
+    let id = owned(&mut fleet, MIB);
+    for span_ms in [120_000, 900_000] {
+        let tried = BTreeSet::from_iter(decline_for(&mut fleet, id, span_ms));
+        assert_eq!(tried.len(), 7);
+    }
+}
+
+#[test]
 fn the_end_of_a_search_outlives_its_owner_but_not_its_round() {
     let mut fleet = spot_fleet(5, 0, 0);
     let id = owned(&mut fleet, MIB);

@@ -1,8 +1,10 @@
 //! Getting an answer from whichever replica can give one.
 //!
 //! Every request may be repeated, so a replica that falls silent is not waited for: the next one
-//! is asked as well, and the first answer wins.
+//! is asked as well, and the first answer wins. But a save that an overloaded node sends back waits, and goes
+//! there again. Any other replica would pass it on to that node all the same.
 
+use std::collections::VecDeque;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::retries::Backoff;
 use super::{Client, store_response};
-use crate::protocol::Call;
+use crate::protocol::{Answer, Call};
 use crate::transport::Health;
 use crate::{Error, GroupSpec, NodeName};
 
@@ -31,6 +33,8 @@ const SMALL_BYTES: usize = 64 << 10;
 /// Any other small save also waits so many times as long as its group's last one took. A replica that
 /// is cut off from its peers stands out by that, and one of an overloaded group does not.
 const HEDGE_FACTOR: u32 = 8;
+/// A node that lags so much although it holds saves back has other trouble than those. The next try goes elsewhere.
+const HOPELESS_LAG: Duration = Duration::from_secs(1);
 const MAX_FAVOURITES: usize = 4096;
 
 /// What a client remembers of a group.
@@ -40,6 +44,11 @@ pub(super) struct Favourite {
     seat: usize,
     /// How long the last save took there. It at most doubles with each, so one slow save counts for little.
     save_time: Duration,
+}
+
+/// Takes the `time` of a save into the `usual` one.
+fn note_save(usual: &mut Duration, time: Duration) {
+    *usual = time.min((2 * *usual).max(SMALL_HEDGE / HEDGE_FACTOR));
 }
 
 /// A request on its way round a group.
@@ -121,11 +130,11 @@ impl Client {
         backoff: &mut Backoff,
         last: &Mutex<Error>,
     ) -> Option<Result<Response, Error>> {
-        let mut seats = self.seats_in_order(group).into_iter();
+        let mut seats = VecDeque::from(self.seats_in_order(group));
         let mut attempts = FuturesUnordered::new();
         let mut missing = 0;
         loop {
-            let next = seats.next();
+            let next = seats.pop_front();
             attempts.extend(next.map(|seat| async move {
                 let began = Instant::now();
                 let outcome = self.attempt(pending, &group.replicas[seat]).await;
@@ -142,13 +151,22 @@ impl Client {
                 finished = attempts.next() => finished?,
                 () = stalled => continue,
             };
-            match outcome {
+            if let Ok(Answer::Overloaded(lag)) = outcome {
+                *last.lock() = Refusal::Busy.into();
+                match lag < HOPELESS_LAG {
+                    true => seats.push_front(seat),
+                    false => seats.push_back(seat),
+                }
+                sleep(lag.min(HOPELESS_LAG).mul_f64(random_range(1.0..2.0))).await;
+                continue;
+            }
+            match outcome.and_then(store_response) {
                 Ok(response) => {
                     self.change_favourite(group, |it| {
                         it.seat = seat;
                         if pending.is_save() {
-                            let most = (2 * it.save_time).max(SMALL_HEDGE / HEDGE_FACTOR);
-                            it.save_time = time.min(most);
+                            note_save(&mut it.save_time, time);
+                            note_save(&mut self.shared.save_time.lock(), time);
                         }
                     });
                     return Some(Ok(response));
@@ -173,12 +191,16 @@ impl Client {
         }
     }
 
-    async fn attempt(&self, pending: &Pending, node: &NodeName) -> Result<Response, Error> {
-        let answer = match self.local(node) {
+    async fn attempt(&self, pending: &Pending, node: &NodeName) -> Result<Answer, Error> {
+        match self.local(node) {
             Some(host) => host.carry_out(pending.call.clone()).await,
             None => self.call_remote(node, pending.encoded().clone()).await,
-        };
-        store_response(answer?)
+        }
+    }
+
+    /// How long a save has lately taken, in any group.
+    pub fn save_time(&self) -> Duration {
+        *self.shared.save_time.lock()
     }
 
     /// Waits until it is worth asking another seat of `group` than `seat`.
@@ -189,6 +211,11 @@ impl Client {
                 return sleep(SMALL_HEDGE).await;
             }
             let usual = self.favourite(group).unwrap_or_default().save_time;
+            let usual = if usual.is_zero() {
+                self.save_time()
+            } else {
+                usual
+            };
             sleep(SMALL_HEDGE.max(usual * HEDGE_FACTOR)).await;
             let has_rivals = group.replicas.len() > 1;
             if !(has_rivals && pending.is_save() && pending.encoded().len() <= SMALL_BYTES) {

@@ -46,6 +46,8 @@ pub(crate) struct Connections {
     pub seats: KnownSeats,
     /// For each group lately used.
     favourites: Mutex<HashMap<GroupId, failover::Favourite>>,
+    /// As that of a favourite, for all groups together.
+    save_time: Mutex<Duration>,
     library_holders: Mutex<input::LibraryHolders>,
     /// The bytes of all that is [`Borrowed`].
     borrowed: AtomicU64,
@@ -58,6 +60,7 @@ impl Connections {
             control,
             seats: KnownSeats::default(),
             favourites: Mutex::default(),
+            save_time: Mutex::default(),
             library_holders: Mutex::default(),
             borrowed: AtomicU64::new(0),
         })
@@ -323,6 +326,7 @@ impl Client {
 fn store_response(answer: Answer) -> Result<Response, Error> {
     match answer {
         Answer::Store(response) => Ok(response),
+        Answer::Overloaded(_) => Err(regraft_store::Refusal::Busy.into()),
         _ => Err(Error::wrong_answer()),
     }
 }

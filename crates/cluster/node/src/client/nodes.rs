@@ -42,6 +42,11 @@ impl Client {
         (self.host.as_ref()).map_or_else(Default::default, |it| it.lag().clone())
     }
 
+    /// Likewise, for how long that node's replicas wait for their syncs.
+    pub fn disk_lag(&self) -> regraft_runtime::lag::Lag {
+        (self.host.as_ref()).map_or_else(Default::default, |it| it.disk_lag().clone())
+    }
+
     /// Takes control's word that the node `name` is at `address`.
     pub fn learn_address(&self, name: &str, address: &str) {
         if let Some(network) = &self.shared.network {

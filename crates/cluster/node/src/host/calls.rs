@@ -43,7 +43,10 @@ impl Host {
             _ => {}
         }
         let outcome = match call {
-            Call::Store(group, request) => self.request(group, request).await.map(Answer::Store),
+            Call::Store(group, request) => match self.admit(&request).await {
+                Ok(_place) => self.request(group, request).await.map(Answer::Store),
+                Err(lag) => Ok(Answer::Overloaded(lag)),
+            },
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;
                 if self.has_bookmark(group)

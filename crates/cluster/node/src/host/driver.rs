@@ -255,6 +255,7 @@ impl Driver {
     fn round(&mut self, inputs: Vec<Input>) -> Result<(), Stop> {
         let shared = self.group.0.clone();
         let turn = shared.host.pool().turn();
+        regraft_runtime::cpu::charge_thread(inputs.iter().map(Input::record_bytes).sum());
         let mut guard = shared.replica.lock();
         if let Some(stop) = shared.failure.get() {
             return Err(stop.clone());
@@ -267,7 +268,9 @@ impl Driver {
         }
         self.send_outputs(replica);
         drop(turn);
+        let syncing = shared.host.disk_lag().wait();
         replica.sync()?;
+        drop(syncing);
         if let Some(data) = &shared.host.0.data
             && replica.stats().disk_bytes != self.status.borrow().stats.disk_bytes
         {

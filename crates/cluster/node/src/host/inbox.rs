@@ -70,6 +70,16 @@ impl Input {
         }
     }
 
+    /// The size of the records that it brings.
+    pub fn record_bytes(&self) -> u64 {
+        match self {
+            Self::Request(Request::Save(_), _) | Self::Message(_) => {
+                (self.weight() - OVERHEAD) as u64
+            }
+            _ => 0,
+        }
+    }
+
     fn weight(&self) -> usize {
         OVERHEAD
             + match self {

@@ -12,6 +12,7 @@ mod calls;
 mod copying;
 mod data;
 mod deleted;
+mod door;
 mod driver;
 mod full;
 mod group;
@@ -66,6 +67,7 @@ use crate::network::Network;
 use crate::{Client, Member, NodeName};
 use assistants::Assistants;
 use data::DataFolder;
+use door::Door;
 use membership::Membership;
 use plug::Plug;
 use pool::Pool;
@@ -96,6 +98,8 @@ struct Shared {
     has_new_tenures: Notify,
     plug: Mutex<Plug>,
     pool: Pool,
+    door: Door,
+    disk_lag: Lag,
     assistants: Assistants,
     copying_turns: Arc<Semaphore>,
     merging_turns: Semaphore,
@@ -154,6 +158,8 @@ impl Host {
             has_new_tenures: Notify::new(),
             plug: Mutex::default(),
             pool: Pool::new(),
+            door: Door::new(regraft_runtime::cpu::cores()),
+            disk_lag: Lag::default(),
             assistants: Assistants::new(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             has_had_room: AtomicBool::new(false),
@@ -185,6 +191,11 @@ impl Host {
     /// For how long its work waits for a core.
     pub fn lag(&self) -> &Lag {
         self.pool().lag()
+    }
+
+    /// For how long its replicas wait for their syncs.
+    pub(crate) fn disk_lag(&self) -> &Lag {
+        &self.0.disk_lag
     }
 
     /// A client that reaches this node's replicas directly and shares its connections.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use regraft_runtime::cpu::thread_seconds;
 use regraft_runtime::lag::Lag;
 use regraft_runtime::sync::{Condvar, Mutex};
 use regraft_runtime::time::Instant;
@@ -31,7 +32,12 @@ struct Line {
 }
 
 /// Lasts until it is dropped.
-pub(super) struct Turn<'a>(&'a Turns, Instant);
+pub(super) struct Turn<'a> {
+    turns: &'a Turns,
+    began: Instant,
+    /// Its thread's processor time then.
+    began_s: f64,
+}
 
 impl Turns {
     pub fn new(cores: usize, lag: Lag) -> Self {
@@ -59,7 +65,12 @@ impl Turns {
         }
         let now = Instant::now();
         line.begun.push(now);
-        Turn(self, now)
+        drop(line);
+        Turn {
+            turns: self,
+            began: now,
+            began_s: thread_seconds(),
+        }
     }
 
     /// When a turn may begin, if none ends before.
@@ -79,8 +90,11 @@ impl Line {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let mut line = self.0.line.lock();
-        let place = line.begun.partition_point(|&it| it < self.1);
+        // Turns that run side by side, or beside other programs, wait for the cores in the system's queue.
+        let used = Duration::from_secs_f64((thread_seconds() - self.began_s).max(0.0));
+        drop(self.turns.lag.wait_from(self.began + used));
+        let mut line = self.turns.line.lock();
+        let place = line.begun.partition_point(|&it| it < self.began);
         line.begun.remove(place);
         line.call_next();
     }
@@ -105,7 +119,7 @@ mod tests {
         assert!(began.elapsed() >= SLICE * LONG_TURNS as u32 / 2);
 
         let (others, news) = (turns.clone(), begun.clone());
-        thread::spawn("late", move || news.push(others.take().1)).unwrap();
+        thread::spawn("late", move || news.push(others.take().began)).unwrap();
         while lag.get() < 5 * SLICE || turns.line.lock().waiting.is_empty() {
             thread::sleep(SLICE);
         }

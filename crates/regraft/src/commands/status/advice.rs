@@ -54,6 +54,7 @@ pub fn advice(survey: &Survey, report: &Report) -> Vec<Advice> {
         ))
     }));
     all.extend(super::holdups::advice(survey));
+    all.extend(super::overload::advice(survey));
     all.extend(steps(survey));
     all.extend(on_shortness(survey, report));
     all.extend(on_spares(survey));

@@ -65,11 +65,12 @@ impl Work {
     const MAX_SAMPLES: usize = 4;
 
     fn of(harvest: &Harvest, search_s: f64) -> Self {
-        // A search times its stages by the real clock.
+        // A search times its stages by the real clock, which is cheaper to read than the processor's. That runs on
+        // while the thread waits for a core, alike in all stages.
         let mut stages = harvest.stages.clone();
-        for work in stages.0.values_mut() {
-            work.seconds = unless_simulated(|| Some(work.seconds)).unwrap_or(0.0);
-        }
+        let clock_s: f64 = stages.0.values().map(|it| it.seconds).sum();
+        let share = unless_simulated(|| Some((search_s / clock_s).min(1.0))).unwrap_or(0.0);
+        stages.0.values_mut().for_each(|it| it.seconds *= share);
         Self {
             began_ms: 0,
             search_s,
@@ -225,5 +226,28 @@ mod tests {
         // The diffs that were left out raise the cost.
         assert_eq!(gain(&[((30, 78), -1)], 80, 0), [80, 0, 0]);
         assert_eq!(gain(&[], 80, 0), [80, 0, 0]);
+    }
+
+    #[test]
+    fn the_stages_of_a_thread_that_has_waited_for_its_core_add_up_to_its_processor_time() {
+        let mut harvest = Harvest::default();
+        for (name, seconds) in [("first", 2.0), ("second", 6.0)] {
+            let work = regraft_search::StageWork {
+                seconds,
+                ..regraft_search::StageWork::default()
+            };
+            harvest.stages.0.insert(name.into(), work);
+        }
+        let seconds = |search_s| {
+            Vec::from_iter(
+                Work::of(&harvest, search_s)
+                    .stages
+                    .0
+                    .values()
+                    .map(|it| it.seconds),
+            )
+        };
+        assert_eq!(seconds(2.0), [0.5, 1.5]);
+        assert_eq!(seconds(9.0), [2.0, 6.0]);
     }
 }

@@ -18,7 +18,7 @@ use regraft_runtime::thread::Pool;
 use regraft_runtime::time::Instant;
 use regraft_store::planted::Bug;
 use regraft_store::{Batch, Record, Refusal, Replica, Reservation, Stop, Wire};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::probe::probe;
@@ -38,6 +38,8 @@ const EAGER_GATES: i64 = 50_000;
 const CROWDED_MS: u64 = 500;
 /// How often a steward with workers makes sure of its group.
 const ROLL_CALL_GAP: Duration = Duration::from_secs(1);
+/// What a simulated core is charged for each diff that is weighed.
+const BYTES_A_DIFF: u64 = 200;
 const LOGGING: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
 
@@ -46,6 +48,8 @@ pub(super) struct Resources {
     pub client: Client,
     pub threads: Pool,
     pub takeovers: AtomicU64,
+    /// Turns at building large graphs that were taken over. A dead node leaves many at once.
+    pub rebuilding: Semaphore,
 }
 
 /// Dropping it sends the caller elsewhere.
@@ -77,7 +81,8 @@ pub(super) struct Notices {
 enum Event {
     /// Whether the selection is saved.
     Selection(SelectionId, bool),
-    Probed(Finding),
+    /// With the delay that the probe has met.
+    Probed((Finding, u64)),
     /// A takeover is saved, or is not known to be.
     Claimed,
     /// The latest term that other replicas know of.
@@ -208,6 +213,11 @@ impl StewardHost {
                     self.steward.halt();
                 }
                 if self.has_work() {
+                    let resources = self.resources.clone();
+                    let _turn = match self.must_rebuild() {
+                        true => resources.rebuilding.acquire().await.ok(),
+                        false => None,
+                    };
                     self = self.on_thread(Self::turn).await?;
                 }
                 if let Some(selection) = self.proposal.take()
@@ -248,7 +258,9 @@ impl StewardHost {
         work: fn(&mut Self) -> Result<(), Error>,
     ) -> Option<Box<Self>> {
         let ((done, returned), resources) = (oneshot::channel(), self.resources.clone());
+        let wait = resources.client.lag().wait();
         resources.threads.spawn(move || {
+            drop(wait);
             let outcome = survive(|| work(&mut self));
             let _stopping = done.send((self, outcome));
         });
@@ -354,11 +366,12 @@ impl StewardHost {
                 self.steward.settle(id, saved);
                 self.read.take_if(|_| !saved);
             }
-            Event::Probed(finding) => {
-                tracing::trace!(group = %self.group.id(), ?finding);
+            Event::Probed((finding, delay_ms)) => {
+                self.succession.note_delay(delay_ms);
+                tracing::trace!(group = %self.group.id(), ?finding, delay_ms);
                 if let Some(term) = self.succession.conclude(finding, self.now_ms()) {
                     let group = self.group.clone();
-                    tracing::info!(group = %group.id(), ?finding, ?term, "taking over extraction");
+                    tracing::info!(group = %group.id(), ?finding, delay_ms, ?term, "taking over extraction");
                     self.background.spawn(async move {
                         let _unknown = group.save(Record::Note(term.to_note()).into()).await;
                         Event::Claimed
@@ -377,6 +390,12 @@ impl StewardHost {
         self.read != Some((stats.saved, stats.selections))
     }
 
+    /// Whether its next turn may build a large graph that another steward has had.
+    fn must_rebuild(&self) -> bool {
+        let is_large = (self.group.status().input_cost).is_some_and(|it| it.gates >= EAGER_GATES);
+        is_large && self.succession.term().number > 0 && !self.steward.is_working()
+    }
+
     fn has_work(&self) -> bool {
         let is_due = |due_ms| due_ms <= self.now_ms();
         !self.calls.is_empty() || self.has_news() || self.steward.due_ms().is_some_and(is_due)
@@ -384,6 +403,9 @@ impl StewardHost {
 
     /// A turn that is cut short leaves no extractor behind.
     fn turn(&mut self) -> Result<(), Error> {
+        let unread =
+            (self.group.status().stats.saved).saturating_sub(self.read.map_or(0, |it| it.0));
+        regraft_runtime::cpu::charge_thread(BYTES_A_DIFF * unread);
         self.serve().inspect_err(|_| {
             self.steward.resign();
             self.replies.clear();

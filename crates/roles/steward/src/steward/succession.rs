@@ -2,8 +2,8 @@
 //!
 //! A steward keeps its office until a later [`Term`] is saved, and never takes it back unasked. The
 //! other replicas look at it only while work waits for it: saved diffs with no selection after
-//! them, a review, or a worker with no answer. One that is late because its machine is hard at work is
-//! left alone, since the next would be as late. One that lacks memory gives way, but only to one that has it.
+//! them, a review, or a worker with no answer. One whose node answers gives way only to a node that is better off,
+//! since any other would be as late. So if all are slow, nothing moves. One that lacks memory gives way, but only to one that has it.
 
 use regraft_job::protocol::Term;
 
@@ -17,16 +17,16 @@ const LONGEST_PATIENCE_MS: u64 = 1_750;
 const LEAST_SILENCE_MS: u64 = 1_500;
 /// How many times as long a steward may be busy and save no selection.
 const BUSY_FACTOR: u64 = 12;
-/// How long a replica waits if it is slow itself. The silence may then be its own link's.
-const UNFIT_MS: u64 = 30_000;
+/// A sound steward's answer waits so many times for a core, a disk or a link, and gets at most so much longer for that.
+const DELAYS: (u64, u64) = (4, 30_000);
 /// The head start that each replica has on the next in line.
 const HEAD_START_MS: u64 = 400;
 /// How often a steward that owes a review is looked at.
 const REVIEW_MS: u64 = 3_000;
 /// How long a steward has to find memory that another replica has.
 const CROWDED_MS: u64 = 1_000;
-/// If every machine is slow or full, each takeover makes the next less likely: it doubles that and a probe's patience,
-/// up to so many times,
+/// If every machine is full, each takeover makes the next less likely: it doubles that and, within its bound, a
+/// probe's patience, up to so many times,
 const MAX_DOUBLINGS: u64 = 6;
 /// and one doubling lapses with each such time in office.
 const DOUBLING_MS: u64 = 30_000;
@@ -41,9 +41,11 @@ pub struct Probe {
     pub diffs: u64,
     /// How long it has to answer.
     pub patience_ms: u64,
+    /// The part of that which is for the delay that the last probe has met.
+    pub allowance_ms: u64,
 }
 
-/// What a [`Probe`] found. A replica `is_fit` if it has a quick majority of its own.
+/// What a [`Probe`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {
     /// It answered in time.
@@ -52,19 +54,13 @@ pub enum Finding {
     Unreviewed,
     /// Its node lacks the memory for its work, and this replica's has it.
     Crowded,
-    /// It did not answer, but its node is hard at work.
+    /// It did not answer, but its node is hard at work, or no worse off than this one.
     Busy,
-    /// It did not, and its node does little: it is starved, or its link or disk is slow.
-    Slow {
-        /// See the type.
-        is_fit: bool,
-    },
+    /// It did not, and its node does little: it is starved, or its link or disk is slow. This one is better off.
+    Slow,
     /// Its node says nothing, or has no steward to offer.
-    Silent {
-        /// See the type.
-        is_fit: bool,
-    },
-    /// It is silent, and so are too many others for a takeover to be saved.
+    Silent,
+    /// This replica could not take over: too few others answer for that to be saved, or it lacks the memory too.
     Isolated,
     /// Its machine says that no node is running.
     Dead,
@@ -108,6 +104,8 @@ pub struct Succession {
     trusted_until_ms: u64,
     /// Whether those before it in line have had their head start on a dead steward.
     has_yielded: bool,
+    /// How much longer a steward has for everything, since its peers would be held up as well.
+    allowance_ms: u64,
 }
 
 impl Succession {
@@ -128,6 +126,7 @@ impl Succession {
             stalled_ms: 0,
             trusted_until_ms: 0,
             has_yielded: false,
+            allowance_ms: 0,
         }
     }
 
@@ -216,8 +215,16 @@ impl Succession {
         Some(Probe {
             term: self.term,
             diffs: self.counts.0,
-            patience_ms: self.grace_ms + self.probe_patience_ms(now_ms),
+            patience_ms: self.grace_ms + self.allowance_ms + self.probe_patience_ms(now_ms),
+            allowance_ms: self.allowance_ms,
         })
+    }
+
+    /// Takes the delay that a probe has met, and that a sound steward would have too. Call it before
+    /// [`Succession::conclude`].
+    pub fn note_delay(&mut self, delay_ms: u64) {
+        let allowance_ms = delay_ms.saturating_mul(DELAYS.0).min(DELAYS.1);
+        self.allowance_ms = allowance_ms.max(self.allowance_ms / 2);
     }
 
     /// The term to save, if this replica is to take over. Then call [`Succession::end_claim`].
@@ -227,7 +234,7 @@ impl Succession {
         };
         let (patience_ms, head_start_ms) = (self.patience_ms(), HEAD_START_MS * self.place());
         let [silence_ms, busy_ms] = [patience_ms, self.work_ms()]
-            .map(|ms| ms.max(LEAST_SILENCE_MS) + self.grace_ms + head_start_ms);
+            .map(|ms| ms.max(LEAST_SILENCE_MS) + self.grace_ms + self.allowance_ms + head_start_ms);
         let (allowed_ms, retry_ms) = match finding {
             Finding::Serving | Finding::Unreviewed => {
                 if finding == Finding::Serving {
@@ -243,15 +250,13 @@ impl Succession {
             {
                 (u64::MAX, head_start_ms)
             }
-            Finding::Dead | Finding::Slow { is_fit: true } => (0, 0),
-            Finding::Silent { is_fit: true } => (silence_ms, RETRY_MS),
-            Finding::Silent { is_fit: false } => (UNFIT_MS + silence_ms, patience_ms),
+            Finding::Dead | Finding::Slow => (0, 0),
+            Finding::Silent => (silence_ms, RETRY_MS),
             // Its note would be saved when the partition ends, and depose a steward that is well.
             Finding::Isolated => {
                 self.stalled_ms = now_ms;
                 (u64::MAX, patience_ms)
             }
-            Finding::Slow { is_fit: false } => (u64::MAX, patience_ms),
             Finding::Crowded => (
                 (CROWDED_MS << self.doublings(now_ms)) + head_start_ms,
                 HEAD_START_MS,
@@ -281,13 +286,8 @@ impl Succession {
         doublings.saturating_sub(now_ms.saturating_sub(since_ms) / DOUBLING_MS)
     }
 
-    /// It has no bound once each replica has had a turn, since all may be slow.
     fn probe_patience_ms(&self, now_ms: u64) -> u64 {
-        let doublings = self.doublings(now_ms);
-        match self.work_ms() << doublings {
-            ms if doublings + 1 < self.seats as u64 => ms.min(LONGEST_PATIENCE_MS),
-            ms => ms,
-        }
+        (self.work_ms() << self.doublings(now_ms)).min(LONGEST_PATIENCE_MS)
     }
 
     fn patience_ms(&self) -> u64 {
@@ -327,16 +327,19 @@ mod tests {
 
     #[test]
     fn a_replica_that_is_slow_itself_is_the_last_to_take_over() {
-        let last_fit_ms = takeover_ms(4, Finding::Silent { is_fit: true }).unwrap();
-        assert!(last_fit_ms < 3_000);
-        assert!(takeover_ms(1, Finding::Silent { is_fit: false }).unwrap() > 10 * last_fit_ms);
-        assert_eq!(takeover_ms(1, Finding::Slow { is_fit: false }), None);
+        let last_quick_ms = takeover_ms(4, Finding::Silent).unwrap();
+        assert!(last_quick_ms < 3_000);
+        let mut slow = Succession::new(1, 5, 100_000, 0);
+        slow.complain(Term::default(), 0);
+        slow.note_delay(1_000);
+        assert!(slow.probe(0).unwrap().patience_ms > 4_000);
+        assert_eq!(slow.conclude(Finding::Silent, last_quick_ms + 2_000), None);
         assert_eq!(takeover_ms(1, Finding::Isolated), None);
     }
 
     #[test]
     fn in_a_large_cluster_only_a_dead_steward_is_replaced_as_soon() {
-        let silent = Finding::Silent { is_fit: true };
+        let silent = Finding::Silent;
         assert!(takeover_ms_among(400, 1, silent).unwrap() > 5_000);
         assert_eq!(takeover_ms_among(400, 1, Finding::Dead), Some(0));
     }
@@ -362,7 +365,7 @@ mod tests {
         succession.observe(1, 0, from_ms);
         let probed_ms = succession.due_ms().unwrap();
         let now_ms = probed_ms + succession.probe(probed_ms).unwrap().patience_ms;
-        let slow = Finding::Slow { is_fit: true };
+        let slow = Finding::Slow;
         assert!(succession.conclude(slow, now_ms).is_some());
         now_ms - from_ms
     }
@@ -383,19 +386,11 @@ mod tests {
     }
 
     #[test]
-    fn takeovers_in_a_row_make_the_next_wait_longer() {
-        assert!(replacement_ms(&mut after_takeovers(1_000), 7_000) > 20_000);
-    }
-
-    #[test]
-    fn a_slow_or_silent_steward_of_any_size_goes_within_5_s_until_each_replica_has_had_a_turn() {
+    fn a_slow_or_silent_steward_of_any_size_goes_within_5_s_after_any_number_of_takeovers() {
         const VITALS_MS: u64 = 1_200;
         for gates in [1_000, 1_000_000, 2_500_000, 20_000_000] {
-            for takeovers in 0..4 {
-                for finding in [
-                    Finding::Slow { is_fit: true },
-                    Finding::Silent { is_fit: true },
-                ] {
+            for takeovers in 0..9 {
+                for finding in [Finding::Slow, Finding::Silent] {
                     let mut succession = Succession::new(1, 5, gates, 0);
                     for number in 1..=takeovers {
                         succession.learn(Term { number, seat: 0 }, 0);
@@ -422,20 +417,6 @@ mod tests {
             succession.probe(now_ms).is_some()
                 && succession.conclude(Finding::Busy, now_ms).is_some()
         }));
-    }
-
-    #[test]
-    #[should_panic(expected = "the takeover takes over 5 s")]
-    fn known_issue_the_fifth_slow_steward_in_a_row_stays_for_over_5_s() {
-        let mut succession = Succession::new(0, 5, 100_000, 0);
-        for seat in 1..5 {
-            let number = seat.into();
-            succession.learn(Term { number, seat }, 0);
-        }
-        assert!(
-            replacement_ms(&mut succession, 0) <= 5_000,
-            "the takeover takes over 5 s"
-        );
     }
 
     #[test]

@@ -232,7 +232,8 @@ impl Group {
             Health::Dead => Finding::Dead,
             _ if now_ms < late_ms => return,
             Health::Busy => Finding::Busy,
-            Health::Well | Health::Starved => Finding::Slow { is_fit },
+            Health::Well | Health::Starved if is_fit => Finding::Slow,
+            Health::Well | Health::Starved => Finding::Isolated,
         };
         let (can_save, seat) = (self.can_save(), &mut self.seats[at]);
         seat.probe = None;

@@ -1,5 +1,7 @@
 //! How long a save takes when its replicas are in trouble, and what it says.
 
+mod overload;
+
 use regraft_circuit::Circuit;
 use regraft_control::Purpose;
 use regraft_node::Error;

@@ -102,8 +102,7 @@ fn a_worker_with_notice_saves_its_gain_if_it_can_and_leaves_in_time_anyhow() {
 }
 
 #[test]
-#[should_panic(expected = "nobody searches it")]
-fn known_issue_a_worker_that_reaches_all_replicas_but_the_steward_does_not_search() {
+fn a_worker_that_reaches_all_replicas_but_the_steward_searches() {
     run(1, 5, async |script| {
         script.part(&[script.nodes]);
         script.submit(600.0).await?;

@@ -1,0 +1,203 @@
+//! More saves are offered than the storing nodes' cores can check and weigh.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use regraft_control::Purpose;
+use regraft_diff::{GateId, Placed};
+use regraft_node::GroupSpec;
+use regraft_runtime::time::Instant;
+use regraft_simulator::{Cut, Hardware};
+use regraft_store::{Batch, Input};
+use tokio::time::{sleep, sleep_until, timeout_at};
+
+use crate::pairs::{cancellation, circuit};
+use crate::script::{Script, run, seconds};
+
+const GROUPS: usize = 30;
+const GATES: usize = 2_000;
+const DIFFS_A_BATCH: usize = 10;
+/// With this, so many writers of a batch a second keep the cores busy.
+const TIME_A_BYTE: Duration = Duration::from_micros(40);
+const WRITERS_AT_CAPACITY: usize = 7;
+const WRITING_S: f64 = 30.0;
+
+/// A group of `cx` that cancel in pairs, and how many of those have been handed out.
+struct Pairs {
+    spec: GroupSpec,
+    first: Placed,
+    taken: Cell<u32>,
+}
+
+impl Pairs {
+    async fn found(script: &Script, number: usize) -> Result<Self> {
+        let input = Input {
+            library: regraft_job::builtin::checker().library(),
+            circuit: &circuit(GATES),
+            frame: &[],
+            coupling: None,
+        };
+        let ((id, batches), client) = (input.pack([number as u8; 16]), &script.client);
+        let job = format!("bare{number}");
+        let spec = (client.found_unowned((&job, "a"), id, Purpose::Bare, 1)).await?;
+        client.save_input(&spec, batches).await?;
+        let (first, taken) = (cancellation(script, id, 0).await?, Cell::new(0));
+        Ok(Self { spec, first, taken })
+    }
+
+    fn batch(&self) -> Batch {
+        let diff = self.first.diff.spent().next().unwrap().diff;
+        let cancel = |_| {
+            let at = self.taken.replace(self.taken.get() + 2);
+            let consumed = [at, at + 1].map(|index| GateId { diff, index });
+            Placed::new(
+                self.first.rewrite.clone(),
+                consumed.into_iter().collect(),
+                Vec::new(),
+            )
+        };
+        let diffs = Vec::from_iter((0..DIFFS_A_BATCH).map(cancel));
+        Batch::of_diffs(&diffs, |_| false).remove(0)
+    }
+
+    async fn gain(&self, script: &Script) -> Result<i64> {
+        let best = script.client.read_best(&self.spec, None).await?.rank;
+        Ok(best.map_or(0, |it| GATES as i64 - it.cost.two_qubit))
+    }
+}
+
+async fn takeovers(script: &Script) -> Result<f64> {
+    let mut count = 0.0;
+    for node in 0..script.nodes {
+        let status = script
+            .client
+            .status(&format!("n{node}").parse().unwrap())
+            .await?;
+        let readings = status.readings.iter().filter(|it| it.name == "takeovers");
+        count += readings.map(|it| it.value).sum::<f64>();
+    }
+    Ok(count)
+}
+
+/// Lets so many `writers` each offer a batch a second, and returns the gain that is saved in their time. All of that
+/// must be weighed a few seconds later, by the first stewards.
+async fn saved_gain(script: Script, writers: usize, change: fn(&mut Hardware)) -> Result<i64> {
+    let mut groups = Vec::new();
+    for number in 0..GROUPS {
+        groups.push(Pairs::found(&script, number).await?);
+    }
+    (script.order_all(move |world, _, it| world.change_hardware(it, change))).await;
+    let (began, gain, turns) = (Instant::now(), Cell::new(0), Cell::new(0));
+    let write = async |writer: usize| {
+        let mut next = began + seconds(writer as f64 / writers as f64);
+        loop {
+            sleep_until(next).await;
+            next = Instant::now() + seconds(1.0);
+            let group = &groups[turns.replace(turns.get() + 1) % GROUPS];
+            let batch = group.batch();
+            while let Err(cause) = script.client.save(&group.spec, batch.clone()).await {
+                anyhow::ensure!(!cause.is_permanent(), cause);
+            }
+            gain.set(gain.get() + 2 * DIFFS_A_BATCH as i64);
+        }
+    };
+    let writing = try_join_all((0..writers).map(write));
+    let _: Vec<()> =
+        (timeout_at(began + seconds(WRITING_S), writing).await).unwrap_or(Ok(Vec::new()))?;
+    sleep(seconds(5.0)).await;
+    let weighed = try_join_all(groups.iter().map(|it| it.gain(&script))).await?;
+    let (weighed, takeovers) = (weighed.iter().sum::<i64>(), takeovers(&script).await?);
+    println!(
+        "{writers} writers: {} saved, {weighed} weighed, {takeovers} takeovers",
+        gain.get()
+    );
+    assert!(weighed >= gain.get() && takeovers == 0.0);
+    Ok(gain.get())
+}
+
+thread_local! {
+    static GAIN: Cell<i64> = const { Cell::new(0) };
+}
+
+fn gain_with(writers: usize, change: fn(&mut Hardware)) -> i64 {
+    run(1, 5, async move |script| {
+        GAIN.set(saved_gain(script, writers, change).await?);
+        Ok(())
+    });
+    GAIN.get()
+}
+
+#[test]
+fn other_programs_on_all_nodes_slow_the_saves_and_move_no_steward() {
+    let gain = gain_with(3 * WRITERS_AT_CAPACITY, |it| {
+        (it.time_a_byte, it.busy_loops) = (TIME_A_BYTE / 4, 30)
+    });
+    assert!(
+        gain as f64 >= WRITING_S * 2.0 * DIFFS_A_BATCH as f64,
+        "{gain}"
+    );
+}
+
+/// Saves a batch, and waits until it is weighed.
+async fn improve(script: &Script, group: &Pairs) -> Result<()> {
+    script.client.save(&group.spec, group.batch()).await?;
+    while group.gain(script).await? < i64::from(group.taken.get()) {
+        sleep(seconds(0.1)).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_steward_whose_node_alone_is_starved_is_replaced_once_within_5_s() {
+    run(1, 5, async |script| {
+        let group = Pairs::found(&script, 0).await?;
+        let starve = |it: &mut Hardware| (it.time_a_byte, it.busy_loops) = (TIME_A_BYTE, 100);
+        let steward = script.replicas(group.spec.id).await?[0];
+        (script.order(steward, move |world, it| world.change_hardware(it, starve))).await;
+        for _ in 0..5 {
+            let began = Instant::now();
+            improve(&script, &group).await?;
+            assert!(began.elapsed() < seconds(5.0), "{:?}", began.elapsed());
+        }
+        assert_eq!(takeovers(&script).await?, 1.0);
+        Ok(())
+    });
+}
+
+#[test]
+fn stewards_whose_disks_are_all_slow_stay() {
+    run(1, 5, async |script| {
+        let group = Pairs::found(&script, 0).await?;
+        let slow = |it: &mut Hardware| it.longest_sync = seconds(1.0);
+        (script.order_all(move |world, _, it| world.change_hardware(it, slow))).await;
+        for _ in 0..10 {
+            improve(&script, &group).await?;
+        }
+        assert_eq!(takeovers(&script).await?, 0.0);
+        Ok(())
+    });
+}
+
+#[test]
+fn two_replicas_with_a_firewall_between_them_do_not_keep_deposing_each_other() {
+    for cut in [Cut::Rejecting, Cut::Silent] {
+        run(1, 5, async move |script| {
+            let group = Pairs::found(&script, 0).await?;
+            let replicas = script.replicas(group.spec.id).await?;
+            let other = script.order(replicas[1], |_, it| it).await;
+            (script.order(replicas[0], move |world, it| {
+                world.set_cut(it, other, Some(cut))
+            }))
+            .await;
+            for _ in 0..10 {
+                improve(&script, &group).await?;
+                sleep(seconds(4.0)).await;
+            }
+            let takeovers = takeovers(&script).await?;
+            assert!(takeovers <= 1.0, "{takeovers} with {cut:?}");
+            Ok(())
+        });
+    }
+}
