@@ -130,6 +130,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Tiles: a sweeping front, and the far side of long edges](tiles.md)
 - [One extractor for a crowd: replaying real runs](extractor-speed.md)
 - [Why small tiles were inefficient: not the seams](crowds.md)
+- [The best as a function of the diffs](exact-tangles.md)
 
 ## Checking
 
@@ -193,6 +194,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The cluster's time is the middle one of the voters' clocks](agreed-time.md)
 - [Only a user's request destroys data](only-a-request-destroys.md)
 - [Changing a rule of control](versions-of-controls-rules.md)
+- [A round that a recovery has lost is committed again](reinstated-rounds.md)
 
 ## Running a job
 
@@ -251,6 +253,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Tests that failed now and then, or were changed](test-verdicts.md)
 - [Are the replaced fault tests as strict?](replaced-fault-tests.md)
 - [Every feature, timed through every interface](interfaces-timed.md)
+- [Making the promise check strict again](stricter-promise-check.md)
 
 ## Bugs
 

@@ -20,6 +20,7 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
 - [A deposed owner's old copy passed for the best](deposed-owner-gave-an-old-copy.md)
+- [A region that has ended confirms diffs again](ended-region-saves-again.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
 - [`fetch` went back during a takeover](fetch-went-back-during-a-takeover.md)
@@ -41,6 +42,7 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [One short disk purged deleted jobs from every disk](one-short-disk-purged-everywhere.md)
 - [A group that was placed just after a blackout read stale](placed-before-nodes-had-joined.md)
 - [Readers disagreed about a spare that was ahead of its group](readers-disagreed-on-spares.md)
+- [A region was on the very five machines of its input](region-shared-its-inputs-machines.md)
 - [Regions that were lost together moved one by one](regions-moved-one-by-one.md)
 - [Copies and a repair waited for each other](repairs-waited-for-each-other.md)
 - [A finished job's result was lost with the catalogue](result-lost-with-the-catalogue.md)
@@ -59,10 +61,13 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 
 - [A region whose disks had gone back was read as fresh](a-region-that-went-back-was-fresh.md)
 - [An adopted job had no circuits, and `fetch` exited with 0](adopted-job-had-no-circuits.md)
+- [An export of a stored group went back in silence while control was away](bare-export-went-back-without-control.md)
 - [`store export` of a created group went back with exit code 0](bare-export-went-back.md)
 - [A better selection hid that a round's pick was lost](better-selection-hides-lost-pick.md)
+- [After a blackout that one holder missed, its group counted as whole](blackout-made-a-group-whole.md)
 - [Carried diffs looked like a lost catalogue](carried-diffs-looked-like-a-loss.md)
 - [A replica that was cut off as its job ended passed for whole](cut-off-replica-of-a-finished-group.md)
+- [`fetch` goes back beside a deposed owner that has most of the job's files](deposed-owner-with-most-files.md)
 - [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
@@ -124,14 +129,17 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [No node moved a lost circuit while the catalogue's reads were stale](no-move-with-four.md)
 - [No round began after a restart that one catalogue node missed](no-rounds-with-four.md)
 - [A node restored with the file of a catalogue of one confirmed saves alone](old-file-saved-alone.md)
+- [Control had no leader, or seemed to have none, though enough machines ran](ordinary-steps-cost-the-leader.md)
 - [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
 - [A refused folder was changed, now and then](refused-folder-was-tidied.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
+- [A whole restore refused a voter that came over 15 s late](restore-refused-a-late-voter.md)
 - [Restored founders of a cluster that had grown ran a second control](restored-founders-ran-a-second-control.md)
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
 - [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
 - [After a restore across a move, `fetch` failed for good](restored-spare-is-empty.md)
 - [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
+- [A folder that `rsync` had restored passed for the original](rsync-restore-passed-for-a-restart.md)
 - [After going back, the next upgrade waited for every listed node](second-upgrade-waited-for-every-machine.md)
 - [After a whole restore, a replica that was stopped at the start was never listed again](stopped-replica-never-relisted.md)
 - [The log of an abandoned group kept its node from being ready](stray-log-kept-node-unready.md)
@@ -139,6 +147,7 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [Two folders of a recovered copy were taken for the cluster's](two-recovered-folders-passed.md)
 - [Asking for one job back brought another too](undeleting-brought-back-another-job.md)
 - [An upgrade from 0.4.0 passed for a restore](upgrade-passed-for-a-restore.md)
+- [A whole restore refused the copies of nodes with no vote](whole-restore-refused-later-copies.md)
 
 ### Damage was misjudged
 
@@ -154,6 +163,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 - [A log with forged checksums passed a start](forged-log-passed-a-start.md)
 - [A kill during a group's removal left its folder for ever](half-removed-group.md)
 - [One replica's invalid record stopped all its peers](invalid-record-stopped-peers.md)
+- [Sectors of 8 KiB looked like damage](large-sectors-looked-like-damage.md)
 - [A log that was overwritten in place went on acknowledging](log-overwritten-in-place.md)
 - [A last entry that was damaged everywhere silenced its group](lost-last-entry.md)
 - [A passing read error erased an intact log](read-error-cut-the-log.md)
@@ -170,8 +180,11 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [An adopted job lost its `--name` and `--keep`](adopted-job-lost-its-terms.md)
 - [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
+- [The diffs of a round that a recovery had lost counted in no result](lost-round-did-not-count.md)
+- [A circuit whose upload a recovery had lost failed, though it had diffs](lost-upload-failed-a-circuit.md)
 - [A recovery with no log of control could not read imported jobs](recovery-could-not-read-imported-jobs.md)
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
@@ -198,6 +211,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
 - [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
 - [A successor waited for a search that had ended](successor-waited-for-an-ended-search.md)
+- [Wiped nodes founded a second cluster on machines that had run the first](wiped-nodes-forgot-their-cluster.md)
 
 ### An answer was taken for progress
 
@@ -222,7 +236,7 @@ A node that answered could not save, search or reach its peers.
 - [A node was `ready` while its listings were stale](ready-with-stale-listings.md)
 - [A node was `ready` without its data](ready-without-data.md)
 - [The replacement of a node that hung was never reached](replacement-of-a-hung-node.md)
-- [A restart beside two dead nodes of five hangs a job](restart-beside-two-dead-hangs-a-job.md)
+- [A restart beside two dead nodes of five hung a job](restart-beside-two-dead-hangs-a-job.md)
 - [A save waited 2 s for a replica that was cut off from its peers](save-waited-for-a-cut-off-replica.md)
 - [A very slow worker kept a large first pass, and so cost more than a dead one](slow-worker-kept-a-first-pass.md)
 - [A disk that stalled outside a sync was not noticed](stall-outside-a-sync.md)
@@ -289,6 +303,7 @@ A key or a file allowed more than it had to.
 - [The client key could write as a replica](client-wrote-as-a-replica.md)
 - [Other users could read the data folder](data-folder-readable.md)
 - [Keys never expire](keys-never-expire.md)
+- [Other users of a machine could read a running job's results](others-read-staged-results.md)
 - [A replaced result lost its ACL](replaced-result-lost-its-acl.md)
 
 ## Time and room
@@ -423,6 +438,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [Half of a huge batch was never searched](first-turns-too-long.md)
 - [A worker with many gainless wins never searched again](full-worker-never-searched.md)
 - [Workers idled from the end of a round that nothing followed](idle-after-round.md)
+- [A large entry held a new member of control up for a minute](large-entry-held-a-new-member-up.md)
 - [A replaced node was sent the rule library for every circuit](library-sent-for-every-group.md)
 - [A batch kept another run out of its folder](lock-starved-second-run.md)
 - [Long first turns left half of a batch unsearched](long-first-turns-left-no-time.md)
@@ -487,6 +503,7 @@ The result was right by the specification, and its reader did not follow that.
 - [Cirq could not read an OpenQASM 3 result with `ecr`](cirq-could-not-read-ecr.md)
 - [A kept definition lost its annotation](definition-lost-its-annotation.md)
 - [A kept Braket gate passed an integer to a copied one](float-factor-dropped.md)
+- [Huge angles in formulas and definitions are rounded otherwise](huge-angles-in-formulas.md)
 - [A huge `rzz` is folded by a rounded π](huge-rzz-is-folded-by-a-rounded-pi.md)
 - [Arguments lost their types on the way to Braket](integer-arguments.md)
 - [An inverse `u3` adds to a huge angle](inverse-u3-adds-to-a-huge-angle.md)
@@ -686,6 +703,9 @@ Its memory is bounded, so its choice depended on the order of arrival.
 - [The best of three diffs depended on their order of arrival](best-depended-on-arrival-order.md)
 - [The best depended on when the extractor began](best-depends-on-timing.md)
 - [A gain was never chosen once its ancestors were forgotten](forgotten-ancestors.md)
+- [A fresh read lacked old gain for as long as other diffs arrived](fresh-read-skipped-a-review.md)
+- [Gain at the end of a long line was never chosen](long-line-was-never-chosen.md)
+- [The best of a long run of rivals depended on their order](long-run-of-rivals-depended-on-order.md)
 - [Unrelated merges brought the order of arrival back](merges-crowded-out-contenders.md)
 - [A diff that a cycle kept out was not tried again](refused-diff-not-tried-again.md)
 - [A better rival of an old diff was not chosen, even by a review](review-freezes-too.md)
@@ -735,6 +755,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A run could keep its own checkpoint](checkpoint-kept.md)
 - [Circuits that started cold without a word](displaced-proofs.md)
 - [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
+- [`optimize --force` without control replaces a cheaper result](forced-optimize-without-control.md)
 - [A user's own report was replaced](foreign-report-replaced.md)
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
 - [A proof that would have served was passed over](good-proof-was-passed-over.md)
@@ -815,6 +836,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [An older copy hid the fault that had prevented a search](late-copy-hid-a-fault.md)
 - [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
 - [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
+- [A node whose peers were all dead was ready, and full disks were being copied to](lone-node-was-ready.md)
 - [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
 - [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
 - [Python hid refusals and warnings](python-hid-refusals-and-warnings.md)

@@ -16,7 +16,7 @@ from typing import Any
 from checks.cluster import FIRST_PORT, Cluster
 from checks.program import Reply
 from checks.record import Json, Record
-from command_line import in_time
+from command_line import in_time, write_circuit
 
 from regraft._program import program
 
@@ -25,7 +25,12 @@ CANCEL = "cx 0 1; cx 0 1 -> nothing"
 
 @contextmanager
 def running(
-    roles: Sequence[str], *, mib: int = 0, cores: int = 0, namespaces: bool = False
+    roles: Sequence[str],
+    *,
+    mib: int = 0,
+    cores: int = 0,
+    namespaces: bool = False,
+    repair_after: str = "1m",
 ) -> Iterator[Cluster]:
     """A cluster in the folder `cluster`.
 
@@ -43,7 +48,7 @@ def running(
         cluster = Cluster(
             *(Path(program()), folder, record, cleanup, roles),
             namespaces=namespaces,
-            options=["--allow-few-hosts"] if len(roles) < 3 else [],
+            options=["--repair-after", repair_after, *["--allow-few-hosts"] * (len(roles) < 3)],
             wrappers={f"n{index}": cap for index in range(len(roles))},
         )
         must(cluster, "status --wait 100s")
@@ -109,6 +114,11 @@ def listed(cluster: Cluster, job: str) -> Json:
     return ask(cluster, f"jobs {job} --json").json()
 
 
+def circuit(cluster: Cluster, job: str) -> Json:
+    """What `jobs` says of a job's first circuit."""
+    return dict((listed(cluster, job).get("details") or [{}])[0])
+
+
 def within(seconds: float, look: Callable[[], Any]) -> Any:  # noqa: ANN401
     """The first true value that `look` gives, or its last."""
     end = time.monotonic() + seconds
@@ -120,6 +130,19 @@ def within(seconds: float, look: Callable[[], Any]) -> Any:  # noqa: ANN401
 def cancel(root: str, first: int) -> Json:
     """The diff that removes the input's `cx` of that number, and the next."""
     return {"rule": CANCEL, "consumes": [f"{root}:{first}", f"{root}:{first + 1}"]}
+
+
+def write_pairs() -> None:
+    """`a.qasm`, with ten pairs of `cx` that cancel."""
+    write_circuit("a.qasm", 20, [f"cx q[{q}],q[{q + 1}];" * 2 for q in range(0, 20, 2)])
+
+
+def outcomes(cluster: Cluster, group: str, root: str, pairs: range) -> set[str | None]:
+    """Saves the diffs that cancel those of the ten pairs, and returns each `status`."""
+    client = cluster.client.program
+    stdin = "".join(f"{json.dumps(cancel(root, 2 * it))}\n" for it in pairs)
+    words = ("store", "save", group, "--timeout", "2s", "--cluster", client.cluster_file)
+    return {it.get("status") for it in client.run(*words, stdin=stdin).lines()}
 
 
 def root_in(proof: str) -> str:

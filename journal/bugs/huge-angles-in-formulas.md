@@ -1,0 +1,11 @@
+# Huge angles in formulas and definitions are rounded otherwise
+
+**Found by** a model tester of huge angles.
+
+**Symptom.** `rz(1e17/3*sqrt(2))` comes back as `rz(1e17*sqrt(2)/3)`, which a reader rounds to another float. `rz(1e17*log(-b-1))` takes in a `t`. A kept `cu(0.5,1e17,0.3,0.2)` in OpenQASM 2 gets a definition that adds to the angle. All are exactly equal to their inputs, so `verify` accepts them.
+
+**Cause.** By reading: a product is written in a canonical order. A formula's size is judged by one sample, with a number from 0 to 1 for each parameter, and here that is not a number. A definition is written once for all calls.
+
+**Fix.** None yet: it is [open](../../README.md#known-issues).
+
+**Test.** `known_issue_a_huge_product_is_written_in_another_order`, `known_issue_a_huge_formula_with_no_sample_value_swallows_its_neighbour`, `known_issue_the_definition_of_a_kept_cu_adds_to_its_huge_angle`, which are expected to fail.
