@@ -195,6 +195,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Only a user's request destroys data](only-a-request-destroys.md)
 - [Changing a rule of control](versions-of-controls-rules.md)
 - [A round that a recovery has lost is committed again](reinstated-rounds.md)
+- [A circuit gets an owner only if all of it fits](admission.md)
 
 ## Running a job
 
@@ -236,6 +237,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The service against its aims](service-aims.md)
 - [Absent is not lost](absent-is-not-lost.md)
 - [What is shown is recorded first](shown-results-are-recorded.md)
+- [Final means complete, and the deadline does not need it](final-means-complete.md)
+- [Overload slows a cluster, and never collapses it](overload.md)
 
 ## Testing
 

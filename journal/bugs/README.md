@@ -72,6 +72,7 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
 - [A result was final without the diffs of absent holders](final-without-absent-holders.md)
+- [A firewall around a steward stopped work, or moved the role back and forth](firewall-between-replicas.md)
 - [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
 - [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
@@ -183,6 +184,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [An adopted job lost its `--name` and `--keep`](adopted-job-lost-its-terms.md)
 - [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
+- [A frozen owner held up the result](frozen-owner-held-up-the-result.md)
 - [The diffs of a round that a recovery had lost counted in no result](lost-round-did-not-count.md)
 - [A circuit whose upload a recovery had lost failed, though it had diffs](lost-upload-failed-a-circuit.md)
 - [A recovery with no log of control could not read imported jobs](recovery-could-not-read-imported-jobs.md)
@@ -335,7 +337,9 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A killed client's claim stood for a minute](killed-clients-claim-stood.md)
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
+- [Many libraries aborted every node](libraries-were-not-counted.md)
 - [Long angles let a short proof take gigabytes, or days](long-angles-in-a-short-proof.md)
+- [A job of 12,000 files was refused](long-list-of-names-was-refused.md)
 - [A long text got no stand-in](long-text-got-no-stand-in.md)
 - [The client's memory budget refused what fitted, and still let many threads abort](memory-budget-refused-what-fits.md)
 - [A node's memory rose from job to job, though each was deleted](memory-rose-over-deleted-jobs.md)
@@ -347,11 +351,13 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
 - [Dense QAOA and ZZ circuits aborted nodes and batches](proofs-outgrew-the-memory.md)
 - [A round that did not fit left its first regions behind](refused-round-leaked-groups.md)
+- [Many regions aborted their owner's node](regions-took-a-thread-each.md)
 - [Many new jobs at once aborted a searching node](reliefs-aborted-a-node.md)
 - [A proof of 510 bytes took gigabytes](replay-memory.md)
 - [A job was ended for address space that was only reserved](reserved-heaps-ended-a-job.md)
 - [Every start stayed in each acknowledgement](restarts-grew-acknowledgements.md)
 - [A review aborted a node that was short of memory](review-aborted-a-node.md)
+- [Routes that fit an idle node failed for good on a half-empty one](route-failed-on-a-half-empty-node.md)
 - [A replica that lacked the memory to salvage stopped](salvage-lacked-memory.md)
 - [A replica that lacks the memory to salvage stops](salvage-stops-without-memory.md)
 - [Setting up a search aborted a client that was short of memory](search-setup-aborted.md)
@@ -374,6 +380,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 
 It was fixed where the work was not, it had no end, or the plan of the time left some work out.
 
+- [A clock made results final](a-clock-made-results-final.md)
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A dropped copy kept restarted nodes from being ready](dropped-copy-kept-nodes-unready.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
@@ -411,6 +418,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [A client that was behind wrote bare inputs](stand-in-had-no-chance.md)
 - [The wait for the catalogue ignored Ctrl-C and `--time`](start-ignores-ctrl-c.md)
 - [On a busy machine a short run gave up before it began](starved-start-gave-up.md)
+- [Starved stewards deposed each other](starved-stewards-deposed-each-other.md)
 - [A job ends stale after a partition in its first pass](steward-stalls-before-the-end.md)
 - [A job ended as much later as `submit` had waited for control](submit-wait-not-counted.md)
 - [A worker went from trek to trek, and never left a circuit](treks-outstayed-a-lease.md)
@@ -433,6 +441,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [A cut-off worker with an exhausted tile idled](cut-off-worker-had-nothing-to-try.md)
 - [Circuits whose wardens were all dead went unsearched](dead-wardens-left-circuits-unsearched.md)
 - [A fifth new job waited for the first four to end](extra-workers-kept-to-their-jobs.md)
+- [Extra workers starved large circuits, and `stages` counted their waits](extra-workers-starved-large-circuits.md)
 - [A fifth new job waited for an older one's first pass](fifth-new-job-waited.md)
 - [Every idle worker did the first pass of one small circuit](first-pass-of-small-circuit-repeated.md)
 - [Half of a huge batch was never searched](first-turns-too-long.md)
@@ -445,6 +454,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [Sending all but stopped with thousands of cut circuits](many-cut-circuits.md)
 - [A new job got no worker during the first passes of an older one](new-job-waits.md)
 - [A worker got no standby after its job had ended](no-standby-after-a-job.md)
+- [All owners of a node with `search=no` shared one core](owners-shared-one-core.md)
 - [Workers published nothing for 27 s in `regions-flood`](regions-flood-stall.md)
 - [Under a crowd, a new best came over 5 s after the extractor was lost](slow-takeover.md)
 - [A small circuit that was refused once waited behind large ones](small-circuit-waited-behind-large.md)
@@ -456,6 +466,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [A circuit that was out of reach held up workers](unreachable-circuit-holds-workers.md)
 - [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
 - [Circuits that waited for the nodes' memory crowded each other out](waiting-circuits-crowded-each-other.md)
+- [Owners that waited held the memory that others needed](waiting-owners-held-the-memory.md)
 
 ### The operating system did something else
 
@@ -691,6 +702,7 @@ It passed what it should refuse, or set no limit on its work.
 - [A result of a rewritten input became the final one](rewritten-input-became-the-final-result.md)
 - [A saved selection raised the T count of the best](selection-raised-t-count.md)
 - [A stand-in was not held to `--inputs` and `--coupling`](stand-in-ignored-the-users-files.md)
+- [A client's copy became final unchecked](unchecked-copy-became-final.md)
 - [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
 - [`verify` fell back on an old reading of the result](verify-read-a-result-the-old-way.md)
 - [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
@@ -863,6 +875,7 @@ A refusal, a lack of room or a lost machine was handled as if it meant something
 
 - [A declined circuit waits for the largest node](declined-circuit-waits-for-the-largest-node.md)
 - [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
+- [`optimize` blamed `--time` when the cluster failed as a job began](failed-greeting-blamed-the-time.md)
 - [One long line left others without an outcome](long-line-ends-save.md)
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
 - [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
