@@ -73,6 +73,7 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
 - [A result was final without the diffs of absent holders](final-without-absent-holders.md)
 - [A firewall around a steward stopped work, or moved the role back and forth](firewall-between-replicas.md)
+- [Three former holders still confirm saves](former-holders-confirm-saves.md)
 - [A new group that lost two machines was never healed](founders-never-healed.md)
 - [A read was fresh though saved diffs were still unweighed](fresh-before-extraction.md)
 - [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
@@ -250,6 +251,7 @@ A node that answered could not save, search or reach its peers.
 - [A steward that answered no request held a worker for 20 s](stuck-steward-held-workers.md)
 - [`status --wait` passed though two nodes were parted from control](wait-passed-a-node-that-control-did-not-hear.md)
 - [`status --wait` passed though saves waited](wait-passed-though-saves-waited.md)
+- [`status --wait` passes while a holder lacks diffs](wait-passes-while-a-holder-lags.md)
 - [A steward whose review had no memory kept its office](waiting-review-kept-its-office.md)
 - [Workers stayed with a steward that was cut off from its group](workers-stay-with-deposed-steward.md)
 
@@ -880,6 +882,7 @@ A refusal, a lack of room or a lost machine was handled as if it meant something
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
 - [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
 - [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
+- [Pieces that do not fit the memory blame the time](unfit-pieces-blame-the-time.md)
 
 ### The test was wrong
 
