@@ -9,3 +9,5 @@
 **Wrong guess.** The test had failed twice before, and was taken for sound after four passes in a row.
 
 **Fix.** The test waits until each holder hides the group. It then passed 10 of 10 runs, beside 5 of 10 without the wait. Seven other tests purged as soon, so that wait is now in `purge_job`, which all of them call.
+
+**A second race.** The test still failed in about one run of eight once recoveries had changed. I guessed that a third node had got a seat, and that was wrong. Control's log showed `Delete`, a node's `Join`, `Doubt`, and then the purge. A holder had found the deletion in its first orders after the recovery, and doubted it, as it should. That moved the job's fence, so control refused the purge. `purge_job` took the new fence for a purged job. It now goes on with that fence.

@@ -63,7 +63,7 @@ pub async fn delete_job(client: &Client, job: &str) {
 
 /// Has the hidden job `id` purged, as full disks on all of its holders would.
 pub async fn purge_job(client: &Client, id: &str) {
-    let Ok(regraft_control::Fate::Hidden(job)) = client.control().fate(id).await else {
+    let Ok(regraft_control::Fate::Hidden(mut job)) = client.control().fate(id).await else {
         panic!("{id} is not hidden");
     };
     await_hiding(client, id).await;
@@ -92,9 +92,10 @@ pub async fn purge_job(client: &Client, id: &str) {
                 .chain(gone),
         );
         (control.propose(commands).await).expect("control answers");
-        let fate = control.fate(id).await;
-        if fate != Ok(regraft_control::Fate::Hidden(job)) {
-            return;
+        // A node that has doubted the deletion has moved the job's fence.
+        match control.fate(id).await.expect("control answers") {
+            regraft_control::Fate::Hidden(fence) => job = fence,
+            _ => return,
         }
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
