@@ -45,6 +45,7 @@ from regraft._qiskit_builder import builder_for, move, rebuild
 from regraft._qiskit_check import check_record, check_result
 from regraft._qiskit_errors import onto_better_qubits, success, with_errors
 from regraft._qiskit_fit import Fitter, OffTargetError
+from regraft._qiskit_jumps import refuse_loose_jumps
 from regraft._qiskit_layout import blank_like, is_applied, is_surely_applied, moved, record
 from regraft._qiskit_lines import graph_of, lines_of
 from regraft._qiskit_open import opened
@@ -131,7 +132,9 @@ class RegraftPass(TransformationPass):  # type: ignore[misc]
         return dag, state
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
-        result = self._optimize(dag_to_circuit(dag, copy_operations=False), self.property_set)
+        circuit = dag_to_circuit(dag, copy_operations=False)
+        refuse_loose_jumps(circuit)
+        result = self._optimize(circuit, self.property_set)
         return dag if result is None else circuit_to_dag(result, copy_operations=False)
 
     def _optimize(
@@ -203,6 +206,7 @@ class _Stage(RegraftPass):
 
     def run(self, dag: DAGCircuit) -> DAGCircuit:
         circuit = dag_to_circuit(dag)
+        refuse_loose_jumps(circuit)
         ours = self._searched(circuit)
         if self._theirs is not None:
             theirs = self._theirs.run(circuit)

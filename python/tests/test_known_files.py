@@ -1,10 +1,8 @@
 """Known issues of local runs: refusals, lost edits and false figures."""
 
 import gzip
-import json
 import os
 import random
-import shutil
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -40,28 +38,6 @@ def succeeds(done: subprocess.CompletedProcess[str], refusal: str) -> None:
     """Any other refusal is not the known one."""
     assert done.returncode == 0 or refusal in done.stderr, done.stderr
     promise(done.returncode == 0, done.stderr)
-
-
-@known_issue
-@pytest.mark.parametrize("case", ["qibo-cu3", "values"])
-def test_known_issue_verify_accepts_a_wrong_result_of_0_3_0(case: str) -> None:
-    """One has Qiskit's `cu3` for Qibo's. The other returns its two values in another order."""
-    shutil.copytree(Path(__file__).with_name("released") / case, "case")
-    done = run("verify case/input.qasm case/output.qasm case/output.proof", check=False)
-    assert done.returncode in (0, 1), done.stderr
-    promise(done.returncode == 1, done.stdout)
-
-
-@known_issue
-def test_known_issue_an_edited_report_is_replaced() -> None:
-    write_circuit("in/a.qasm", 2, PAIR)
-    write("in/b.qasm", ["OPENQASM 2.0;", "qreg"])
-    assert run(f"optimize in {BRIEFLY}", check=False).returncode == 1
-    report = json.loads(Path("out/report.json").read_text())
-    report["failures"][0]["error"] = note = "the exporter has cut it short"
-    Path("out/report.json").write_text(json.dumps(report, indent=2))
-    assert run(f"optimize in {BRIEFLY}", check=False).returncode in (1, 2)
-    promise(any(note in it.read_text() for it in Path("out").glob("report*")), "no copy")
 
 
 @known_issue
@@ -212,18 +188,3 @@ def test_known_issue_a_job_that_is_stopped_early_keeps_more_than_a_short_one() -
     in_time(reported("short") and reported("stopped"), "the results")
     short, stopped = (reported(it)[0]["after"]["two_qubit"] for it in ("short", "stopped"))
     promise(stopped <= 1.05 * short, (stopped, short))
-
-
-@unsteady_issue
-def test_known_issue_a_subfolder_behind_a_closed_one_is_left_out() -> None:
-    Path("in/team/deep").mkdir(parents=True)
-    for name in ("in/a.qasm", "in/team/deep/b.qasm"):
-        write_circuit(name, 2, PAIR)
-    as_a_user = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"]
-    command = [*(as_a_user if os.geteuid() == 0 else []), str(program()), "optimize", "in"]
-    Path("in/team").chmod(0o644)
-    try:
-        done = subprocess.run([*command, *BRIEFLY.split()], capture_output=True, check=False)
-    finally:
-        Path("in/team").chmod(0o755)
-    promise(done.returncode != 0, "it exits with 0, and one of two inputs has no result")

@@ -14,7 +14,8 @@ use regraft_files::Staged;
 use regraft_owner::huge::MAX_WHOLE_GATES;
 use regraft_owner::{Baseline, Figures, Original, stage_checked};
 use regraft_qasm::{
-    Basis, Program, QasmError, read_qasm_as_in, read_sliced_as_in, read_with_vocabulary,
+    Basis, Program, QasmError, as_of_0_4_0, read_qasm_as_in, read_sliced_as_in,
+    read_with_vocabulary,
 };
 use regraft_report::Counts;
 use regraft_rules::Library;
@@ -56,6 +57,8 @@ pub(crate) fn read_program(
     gates: &Basis,
     original: &Original,
 ) -> Result<(Sliced, Angle), QasmError> {
+    let marked = (original.given().frame.has_lowered_a_huge_call()).then(|| as_of_0_4_0(text));
+    let text = marked.as_deref().unwrap_or(text);
     read_sliced_as_in(text, gates, MAX_WHOLE_GATES, original.frame.era())
         .map(|it| (it.program, it.phase))
 }

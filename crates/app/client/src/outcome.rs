@@ -8,7 +8,7 @@ use regraft_files::Staged;
 use regraft_job::learned::Earnings;
 use regraft_report::{CircuitReport, Failure, REPORT_VERSION, Report, Totals, WorkerReport};
 
-use crate::own_reports::sealed_html;
+use crate::own_reports::{sealed_html, sealed_json};
 
 /// What one circuit adds to the job's reports.
 pub(crate) struct Finished {
@@ -67,9 +67,7 @@ pub(crate) fn conclude(
     let (json, html) = rayon::join(
         || {
             stage("report.json", &|out| {
-                let mut out = std::io::BufWriter::new(out);
-                serde_json::to_writer_pretty(&mut out, report)?;
-                Ok(out.flush()?)
+                Ok(out.write_all(sealed_json(report)?.as_bytes())?)
             })
         },
         || {

@@ -16,6 +16,7 @@ use crate::in_the_way::{head, in_the_way};
 #[serde(deny_unknown_fields)]
 #[expect(dead_code, reason = "that they are there is all that counts")]
 struct Outline {
+    seal: Option<String>,
     version: u32,
     job: Option<String>,
     library: String,
@@ -76,12 +77,38 @@ fn is_json_report(bytes: &[u8]) -> bool {
     bytes.starts_with(b"{") && serde_json::from_slice::<Outline>(bytes).is_ok()
 }
 
-/// A comment with the hash of the `rest` of a page. Line ends do not count.
-fn seal(rest: &str) -> String {
+/// Line ends do not count.
+fn hash(text: &str) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    rest.lines()
+    text.lines()
         .for_each(|line| _ = hasher.update(line.as_bytes()));
-    format!("{SEAL_START}{}-->", hasher.finalize())
+    hasher.finalize()
+}
+
+/// A comment with the hash of the `rest` of a page.
+fn seal(rest: &str) -> String {
+    format!("{SEAL_START}{}-->", hash(rest))
+}
+
+/// The line with the hash of the `rest` of `report.json`.
+fn json_seal(rest: &str) -> String {
+    format!("  \"seal\": \"{}\",", hash(rest))
+}
+
+/// `report` as JSON. Its first field is a seal that shows later edits.
+pub(crate) fn sealed_json(report: &Report) -> serde_json::Result<String> {
+    let mut text = serde_json::to_string_pretty(report)?;
+    let start = "{\n".len();
+    text.insert_str(start, &(json_seal(&text[start..]) + "\n"));
+    Ok(text)
+}
+
+fn is_untouched_json(bytes: &[u8]) -> bool {
+    let text = str::from_utf8(bytes).unwrap_or_default();
+    match Vec::from_iter(text.splitn(3, '\n'))[..] {
+        [_, seal, rest] => seal.trim_end() == json_seal(rest),
+        _ => false,
+    }
 }
 
 /// The page of `report`, with a seal that shows later additions.
@@ -101,17 +128,17 @@ fn is_html_report(bytes: &[u8]) -> bool {
     page.ends_with(PAGE_END) && page.strip_prefix(PAGE_START).is_some_and(is_intact)
 }
 
-/// Keeps a copy of the page in `out` if it has no seal, since nothing shows whether it was added to.
-fn copy_unsealed_page(out: &Path) -> anyhow::Result<()> {
-    let page = out.join("report.html");
-    let start = head(&page)?;
-    let rest = start.strip_prefix(PAGE_START.as_bytes());
-    if rest.is_some_and(|rest| !rest.starts_with(SEAL_START.as_bytes())) && !has_copy(&page) {
-        let [copy] = files::set_aside([&page], COPY)?;
-        let [page, copy] = [&page, &copy].map(|it| it.display());
-        tracing::warn!(
-            "{page} is an earlier release's, and may have been added to; it is kept as {copy}"
-        );
+fn has_a_seal(page: &[u8]) -> bool {
+    (page.strip_prefix(PAGE_START.as_bytes()))
+        .is_some_and(|it| it.starts_with(SEAL_START.as_bytes()))
+}
+
+/// Keeps a copy of the `report`, and gives this `reason`.
+fn copy(report: &Path, reason: &str) -> anyhow::Result<()> {
+    if !has_copy(report) {
+        let [copy] = files::set_aside([report], COPY)?;
+        let [report, copy] = [report, &copy].map(|it| it.display());
+        tracing::warn!("{report} {reason}; it is kept as {copy}");
     }
     Ok(())
 }
@@ -128,16 +155,23 @@ fn has_copy(page: &Path) -> bool {
 pub(crate) fn refuse_others(out: &Path) -> anyhow::Result<()> {
     let refuse = |name, is_report: fn(&[u8]) -> bool| {
         let path = out.join(name);
-        if !head(&path)?.is_empty() {
-            let bytes = files::read(&path);
-            let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
-            ensure!(is_report(&bytes), in_the_way(&path));
+        if head(&path)?.is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        let bytes = files::read(&path);
+        let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(is_report(&bytes), in_the_way(&path));
+        Ok(Some((path, bytes)))
     };
-    refuse("report.json", is_json_report)?;
-    refuse("report.html", is_html_report)?;
-    copy_unsealed_page(out)
+    let json = refuse("report.json", is_json_report)?;
+    let page = refuse("report.html", is_html_report)?;
+    if let Some((path, _)) = json.filter(|it| !is_untouched_json(&it.1)) {
+        copy(&path, "has been edited, or is an earlier release's")?;
+    }
+    if let Some((path, _)) = page.filter(|it| !has_a_seal(&it.1)) {
+        copy(&path, "is an earlier release's, and may have been added to")?;
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -158,6 +192,17 @@ mod tests {
             &json.repeat(2),
         ] {
             assert!(!is_json_report(other.as_bytes()), "{other}");
+        }
+        let sealed = sealed_json(&Report::default()).unwrap();
+        for text in [
+            &sealed,
+            &sealed.replace('\n', "\r\n"),
+            &format!("{sealed}\n"),
+        ] {
+            assert!(is_json_report(text.as_bytes()) && is_untouched_json(text.as_bytes()));
+        }
+        for text in [&json, &sealed.replace("\"job\": null", "\"job\": \"mine\"")] {
+            assert!(is_json_report(text.as_bytes()) && !is_untouched_json(text.as_bytes()));
         }
         let html = render_html(&Report::default());
         assert!(is_html_report(html.as_bytes()));

@@ -84,6 +84,9 @@ pub enum ProofError {
         "the output adds to an angle so large that its readers round the sum; optimise it again"
     )]
     RoundedAngle,
+    /// An earlier release has misread the input.
+    #[error(transparent)]
+    Early(regraft_qasm::EarlyFault),
     /// The proof names another input.
     #[error("the proof was made for another input")]
     OtherInput,

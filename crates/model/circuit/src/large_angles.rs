@@ -8,7 +8,7 @@ use std::f64::consts::PI;
 use rustc_hash::FxHashSet;
 
 use crate::real::{Rational, Real};
-use crate::{Angle, Gates};
+use crate::{Angle, Gate, Gates};
 
 /// Past this, a float is off by up to 2e-9. No step makes such a sum.
 const LARGE: f64 = (1_u64 << 24) as f64;
@@ -48,6 +48,12 @@ impl Angle {
         factor.unsigned_abs().is_power_of_two() && *self == other.times(factor)
     }
 
+    /// Whether it is `other`, doubled, halved or negated.
+    fn rounds_like(&self, other: &Angle) -> bool {
+        let may_be_a_half = self.to_real().pi_part().is_none();
+        self.is_a_doubling_of(other) || may_be_a_half && other.is_a_doubling_of(self)
+    }
+
     /// Whether it is a large sum of these `terms`, of which a float would lose a part.
     #[inline]
     pub fn is_a_large_sum_of<'a>(&self, mut terms: impl Iterator<Item = &'a Angle>) -> bool {
@@ -56,6 +62,7 @@ impl Angle {
 }
 
 /// The distinct angles of one circuit that a float holds only to 1e-6, or worse.
+#[derive(Debug, Clone, Default)]
 pub struct HugeAngles(FxHashSet<Angle>);
 
 impl HugeAngles {
@@ -64,14 +71,26 @@ impl HugeAngles {
         Some(Self(above(HUGE, result))).filter(|it| !it.0.is_empty())
     }
 
-    /// Whether one of them is a sum that the `input` does not have.
-    pub fn has_a_sum_beyond(&self, input: &impl Gates) -> bool {
-        let given = above(LARGE, input);
+    /// Adds those of `gates` that are sums, and not just one of these `terms`.
+    pub fn add_sums(&mut self, gates: &[Gate], terms: &[Angle]) {
+        let angles = gates.iter().map(|it| &it.op.angle);
+        let is_a_sum =
+            |it: &&Angle| it.exceeds(LARGE) && !terms.iter().any(|term| it.rounds_like(term));
+        self.0.extend(angles.filter(is_a_sum).cloned());
+    }
+
+    /// Leaves out `others`.
+    pub fn without(mut self, others: &Self) -> Self {
+        self.0.retain(|it| !others.0.contains(it));
+        self
+    }
+
+    /// Whether one of them is a sum that the `input` does not have. Those that only its lowering has `made` do not
+    /// count as its own.
+    pub fn has_a_sum_beyond(&self, input: &impl Gates, made: &Self) -> bool {
+        let given = Self(above(LARGE, input)).without(made).0;
         let is_given = |it: &Angle| {
-            let may_be_a_half = it.to_real().pi_part().is_none();
-            let is_like = |other: &Angle| {
-                it.is_a_doubling_of(other) || may_be_a_half && other.is_a_doubling_of(it)
-            };
+            let is_like = |other| it.rounds_like(other);
             given.contains(it) || given.contains(&-it) || given.iter().any(is_like)
         };
         !self.0.iter().all(is_given)

@@ -22,6 +22,7 @@ use crate::dialect::{Dialect, Preamble};
 use crate::kept_gates::KeptGates;
 use crate::pairs::Pairs;
 use crate::registers::{Form, Holds, Register};
+use crate::shallow::HugeCalls;
 use crate::split::Split;
 use crate::version::Version;
 
@@ -66,6 +67,7 @@ pub struct Frame {
     pub(crate) findings: Findings,
     pub(crate) bodies: Bodies,
     pub(crate) undefined: Undefined,
+    pub(crate) huge_calls: Unstored<HugeCalls>,
 }
 
 /// What a result has besides its registers and its library gates.

@@ -25,6 +25,7 @@ mod branches;
 mod conduct;
 mod definition;
 mod dialect;
+mod early_faults;
 mod equivalence;
 mod era;
 mod error;
@@ -74,6 +75,7 @@ pub use audit::{Audit, Misplaced};
 pub use basis::Basis;
 pub use basis::defining::BasisError;
 pub use body::with_blocks_kept;
+pub use early_faults::{EarlyFault, early_fault};
 pub use era::Era;
 pub use error::QasmError;
 pub use expression::read_angle;
@@ -88,7 +90,7 @@ pub use read::{
     read_qasm_with_phase, read_with_vocabulary, written_extent,
 };
 pub use relocate::{Immovable, Movable, Relocation};
-pub use shallow::{before_shallow_seals, kept_blocks, with_shallow_seals};
+pub use shallow::{as_of_0_4_0, before_shallow_seals, kept_blocks, with_shallow_seals};
 pub use version::Version;
 pub use vocabulary::Vocabulary;
 pub use writer::write_qasm;

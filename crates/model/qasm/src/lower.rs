@@ -129,7 +129,7 @@ impl Template {
     ) -> Result<(), LowerError> {
         // Readers take such a sum for another angle than its exact value.
         let is_rounded = !wires.is_empty() && arguments.iter().any(Real::has_huge_parts);
-        if self.kept_gates.has(gate) || would_be_rounded(gate, arguments) || is_rounded {
+        if self.kept_gates.has(gate) || self.keeps_for_a_huge_angle(gate, arguments) || is_rounded {
             return self.keep(gate, arguments, wires);
         }
         if gate_set.gives_outline && mark(gate, wires, gate_set, &mut self.gates) {
@@ -188,11 +188,18 @@ impl Template {
             Body::Opaque | Body::Copied(..) | Body::Barrier => self.keep(gate, arguments, wires),
         }
     }
-}
 
-/// Whether the definition of `gate` would add to a huge angle, as that of a standard gate with several angles does.
-fn would_be_rounded(gate: &Definition, arguments: &[Real]) -> bool {
-    gate.origin != Origin::File && arguments.len() > 1 && arguments.iter().any(Real::is_huge)
+    /// Whether `gate` is kept since its definition may add to a huge angle, as that of a standard gate with several
+    /// angles does.
+    fn keeps_for_a_huge_angle(&mut self, gate: &Definition, arguments: &[Real]) -> bool {
+        let may_add = gate.origin != Origin::File
+            && arguments.len() > 1
+            && arguments.iter().any(Real::is_huge);
+        if may_add {
+            (self.huge_arguments).extend(arguments.iter().map(|it| Angle::new(0, it.clone())));
+        }
+        may_add && !self.opens_huge_calls
+    }
 }
 
 /// A call, under the modifiers of the calls that enclose it.
@@ -235,7 +242,7 @@ impl Modified<'_> {
             };
             return plain.expand(template, gate_set);
         }
-        if would_be_rounded(gate, self.arguments) {
+        if template.keeps_for_a_huge_angle(gate, self.arguments) {
             return self.keep(template);
         }
         let may_open = match gate.origin {

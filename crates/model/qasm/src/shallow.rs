@@ -1,12 +1,15 @@
 //! Reading a file as 0.4.0 did, which [sealed](crate::verbatim::seals) less. Its diffs and proofs start from that
-//! reading, and lead to a right result if they leave alone what is sealed today.
+//! reading, and lead to a right result if they leave alone what is sealed today. It also lowered a gate such as `u3`
+//! that has a huge angle, which is right unless a sum with that angle reaches the result.
 
-use regraft_circuit::SlicedCircuit;
+use regraft_circuit::{HugeAngles, SlicedCircuit};
 
 use crate::basis::Basis;
 use crate::era::Era;
 use crate::error::Result;
+use crate::frame::Frame;
 use crate::read::slices::read_sliced_as_in;
+use crate::template::Template;
 
 /// At the start of a file, this comment has it read in [`Era::Fourth`] at the latest. No result has it.
 pub(crate) const MARK: &str = "/* regraft_as_of_0_4_0 */";
@@ -24,11 +27,58 @@ pub fn with_shallow_seals(text: &[u8]) -> Option<Vec<u8>> {
     let has = |word: &[u8]| text.windows(word.len()).any(|it| it == word);
     (text.contains(&b'{') && (has(b"def") || has(b"box"))).then_some(())?;
     let [today, then] = [Era::Current, Era::Fourth].map(|it| kept_blocks(text, it).ok());
+    (today != then).then(|| as_of_0_4_0(text))
+}
+
+/// The file `text`, changed so that it is read as 0.4.0 read it, or as an earlier era did.
+pub fn as_of_0_4_0(text: &[u8]) -> Vec<u8> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-    (today != then).then(|| [MARK.as_bytes(), text].concat())
+    [MARK.as_bytes(), text].concat()
 }
 
 /// The file that [`with_shallow_seals`] has made `text` of, if it has.
 pub fn before_shallow_seals(text: &[u8]) -> Option<&[u8]> {
     text.strip_prefix(MARK.as_bytes())
+}
+
+/// What has become of a file's calls of gates such as `u3` that have a huge angle.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct HugeCalls {
+    are_kept: bool,
+    are_lowered: bool,
+    sums: HugeAngles,
+}
+
+impl HugeCalls {
+    /// Notes those in the call that `template` holds.
+    pub fn note(&mut self, template: &Template) {
+        match (
+            template.huge_arguments.is_empty(),
+            template.opens_huge_calls,
+        ) {
+            (true, _) => {}
+            (false, false) => self.are_kept = true,
+            (false, true) => {
+                self.are_lowered = true;
+                (self.sums).add_sums(&template.gates, &template.huge_arguments);
+            }
+        }
+    }
+}
+
+impl Frame {
+    /// Whether it keeps a call for its huge angle, which it would not [as of 0.4.0](as_of_0_4_0).
+    pub fn keeps_a_huge_call(&self) -> bool {
+        self.huge_calls.0.are_kept
+    }
+
+    /// Whether it has lowered such a call.
+    pub fn has_lowered_a_huge_call(&self) -> bool {
+        self.huge_calls.0.are_lowered
+    }
+
+    /// The angles that its file does not have, and that lowering has made by adding to a huge one.
+    pub fn huge_sums(&self) -> &HugeAngles {
+        &self.huge_calls.0.sums
+    }
 }

@@ -49,6 +49,10 @@ pub(crate) struct Template {
     /// Whether a call such as `rzz` also stands as a fence before and after its gates.
     pub marks_natives: bool,
     pub kept_gates: KeptGates,
+    /// Whether a gate such as `u3` is lowered even with a huge angle, as up to 0.4.0.
+    pub opens_huge_calls: bool,
+    /// The arguments of such calls, whether or not they are lowered.
+    pub huge_arguments: Vec<Angle>,
 }
 
 /// Checks that the text of an angle which lowering has made can be read.
@@ -75,12 +79,15 @@ impl Template {
             dialect: Dialect::Standard,
             marks_natives: false,
             kept_gates: KeptGates::default(),
+            opens_huge_calls: false,
+            huge_arguments: Vec::new(),
         }
     }
 
     pub fn clear(&mut self) {
         self.gates.clear();
         self.fences.clear();
+        self.huge_arguments.clear();
         (self.fence_wires, self.long_angle_bytes) = (0, 0);
         self.phase = self.phase.take().map(|_| Real::default());
     }

@@ -1,7 +1,7 @@
 //! Folders that cannot be listed, and a night that cannot start.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::{Command, Output};
 
 use crate::harness::{Desk, HEADER, stderr};
@@ -10,6 +10,10 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_regraft");
 
 /// Runs `line` while nobody may open `folder`, not even root.
 fn run_without(desk: &Desk, folder: &str, line: &str) -> Output {
+    run_with_mode(desk, (folder, 0), line)
+}
+
+fn run_with_mode(desk: &Desk, (folder, mode): (&str, u32), line: &str) -> Output {
     let set_mode = |mode| fs::set_permissions(desk.path(folder), Permissions::from_mode(mode));
     let mut command = desk.command(line);
     if desk.path(folder).metadata().unwrap().uid() == 0 {
@@ -17,7 +21,7 @@ fn run_without(desk: &Desk, folder: &str, line: &str) -> Output {
         command.args(["--bounding-set", "-dac_override,-dac_read_search", PROGRAM]);
         command.args(line.split(' ')).current_dir(desk.path(""));
     }
-    set_mode(0).unwrap();
+    set_mode(mode).unwrap();
     let output = command.output().unwrap();
     set_mode(0o755).unwrap();
     output
@@ -36,6 +40,35 @@ fn a_subfolder_of_inputs_that_cannot_be_listed_fails_and_holds_up_no_other() {
     assert_eq!(report["circuits"][0]["name"], "a.qasm");
     let checked = run_without(&desk, "in/team", "verify in out");
     assert_eq!(checked.status.code(), Some(2), "{}", stderr(&checked));
+}
+
+#[test]
+fn so_does_one_behind_a_closed_folder() {
+    for (file, closed) in [
+        ("in/team/deep/b.qasm", ("in/team", 0o644)),
+        ("far/team/b.qasm", ("far", 0)),
+    ] {
+        let desk = Desk::new();
+        for name in ["in/a.qasm", file] {
+            desk.write(name, &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];"));
+        }
+        for (target, link) in [("../far/team", "team"), ("gone", "log"), ("ring", "ring")] {
+            let _the_folder_may_be_there = symlink(target, desk.path("in").join(link));
+        }
+        let made = run_with_mode(&desk, closed, "optimize in --out out --tries 1k");
+        assert_eq!(made.status.code(), Some(1), "{}", stderr(&made));
+        assert!(
+            stderr(&made).contains("Permission denied"),
+            "{}",
+            stderr(&made)
+        );
+        let report = desk.report("out");
+        assert_eq!(report["failures"].as_array().unwrap().len(), 1);
+        assert_eq!(report["failures"][0]["name"], "team/*.qasm");
+        assert_eq!(report["circuits"][0]["name"], "a.qasm");
+        let checked = run_with_mode(&desk, closed, "verify in out");
+        assert_eq!(checked.status.code(), Some(2), "{}", stderr(&checked));
+    }
 }
 
 /// A desk whose first night has gained on `in/sub/a.qasm`, with that result's two-qubit gates.

@@ -49,7 +49,17 @@ fn released_proofs_of_equal_circuits_verify() {
     }
 }
 
-/// Release a729cc34 wrote these, and bfebd4b7 the one with its values at the top.
+/// Release 0.3.0 wrote these. Their proofs hold.
+#[test]
+fn released_results_that_qibo_or_qdk_would_run_otherwise_are_refused() {
+    for (case, verdict) in verdicts_on_released("misread") {
+        let said = String::from_utf8_lossy(&verdict.stdout) + &*stderr(&verdict);
+        assert_eq!(verdict.status.code(), Some(1), "{case:?}");
+        assert!(said.contains("optimise it again"), "{case:?}: {said}");
+    }
+}
+
+/// Release a729cc34 wrote these, and bfebd4b7 the one with an `output`.
 #[test]
 fn released_results_of_quantinuum_files_and_of_those_with_no_version_verify() {
     for (case, verdict) in verdicts_on_released("second-era") {

@@ -255,3 +255,19 @@ fn a_search_that_gains_too_little_ends_and_its_report_has_the_core_hours() {
     let with_tries = desk.run("optimize a.qasm --out out --tries 1k --min-gain 1");
     assert_eq!(with_tries.status.code(), Some(2));
 }
+
+#[test]
+fn a_report_with_an_edited_value_is_copied_once_and_an_untouched_one_never() {
+    let desk = Desk::new();
+    desk.write("a.qasm", &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];"));
+    let run = || desk.succeed("optimize a.qasm --out out --tries 1k");
+    run();
+    run();
+    assert!(!desk.path("out/report.json.earlier-1").exists());
+    let edited = (desk.read("out/report.json")).replace("\"job\": null", "\"job\": \"ticket 47\"");
+    desk.write("out/report.json", &edited);
+    run();
+    run();
+    assert_eq!(desk.read("out/report.json.earlier-1"), edited);
+    assert!(!desk.path("out/report.json.earlier-2").exists());
+}

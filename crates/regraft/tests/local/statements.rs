@@ -46,6 +46,7 @@ fn a_wrong_result_of_0_4_0_is_refused_and_neither_kept_nor_carried() {
         ("idle_under_two_conditions", ""),
         ("idle_without_an_else", ""),
         ("large_angle_in_a_sum", ""),
+        ("large_angle_in_a_sum_of_u3", ""),
         ("comment_after_verbatim", ""),
         ("call_in_a_verbatim_box", ""),
         ("swap_in_a_subroutine", "--coupling line.map"),
@@ -77,6 +78,9 @@ fn a_right_result_of_0_4_0_still_verifies() {
         ("busy_in_both_branches", ""),
         ("classical_call_in_a_barrier", "--zero all"),
         ("large_angle_alone", ""),
+        ("large_angle_in_u3", ""),
+        ("large_angle_in_an_unchanged_u3", ""),
+        ("large_angle_in_u3_in_a_loop", ""),
         ("unchanged_in_a_timed_box", ""),
     ] {
         released(name).succeed(&format!("verify a.qasm out/a.qasm out/a.proof {options}"));
@@ -168,15 +172,24 @@ fn so_does_one_that_becomes_symmetric_gates() {
 }
 
 #[test]
-#[should_panic(expected = "no warning")]
-fn known_issue_a_subroutine_whose_own_cx_go_against_the_map_gets_no_warning() {
-    let desk = Desk::new();
-    let body = "def f(qubit a, qubit b) { cx a, b; cx b, a; cx a, b; } f(q[0], q[1]);";
-    desk.write("a.qasm", &format!("{HEADER}{body}"));
-    desk.write("line.map", LINE);
-    let said = stderr(&desk.run("optimize a.qasm --out out --tries 1k --coupling line.map"));
-    let is_against = desk.read("out/a.qasm").contains("cx b,a;");
-    assert!(!is_against || said.contains("no directions"), "no warning");
+fn a_subroutine_or_a_condition_whose_own_cx_go_against_the_map_gets_a_warning() {
+    let def = |gates| format!("def f(qubit a, qubit b) {{ {gates} }}");
+    for (body, is_against) in [
+        (def("cx a, b; cx b, a; cx a, b;") + "f(q[0], q[1]);", true),
+        (def("cx a, b;") + "f(q[1], q[0]);", true),
+        (def("cx a, b;") + "f(q[0], q[1]); f(q[2], q[1]);", true),
+        ("bit c; if (c) cx q[1], q[0];".into(), true),
+        (def("cx a, b;") + "f(q[0], q[1]); f(q[1], q[2]);", false),
+        (def("swap a, b; cz b, a;") + "f(q[0], q[1]);", false),
+        (def("cz b, a;") + "f(q[0], q[1]);", false),
+        ("bit c; if (c) cx q[0], q[1];".into(), false),
+    ] {
+        let desk = Desk::new();
+        desk.write("a.qasm", &format!("{HEADER}{body}"));
+        desk.write("line.map", LINE);
+        let said = stderr(&desk.run("optimize a.qasm --out out --tries 1k --coupling line.map"));
+        assert_eq!(said.contains("against the"), is_against, "{body}: {said}");
+    }
 }
 
 #[test]

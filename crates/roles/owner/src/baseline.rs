@@ -377,7 +377,8 @@ impl Original {
             return Ok(Some(Unchanged::TooDeep));
         }
         // Only an earlier release's diffs, or a gate's one spelling, make such a sum.
-        if HugeAngles::of(result).is_some_and(|it| it.has_a_sum_beyond(&self.sliced())) {
+        let made = self.given().frame.huge_sums();
+        if HugeAngles::of(result).is_some_and(|it| it.has_a_sum_beyond(&self.sliced(), made)) {
             return Ok(Some(Unchanged::RoundedAngle));
         }
         self.how_worse(result)

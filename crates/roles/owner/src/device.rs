@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use regraft_check::{ProofError, unlisted_qubits};
-use regraft_circuit::{Coupling, Gates};
+use regraft_circuit::{Coupling, Directions, Gate, Gates};
 use regraft_qasm::{Era, Program, kept_blocks};
 
 use crate::original::Original;
@@ -94,13 +94,31 @@ impl Original {
 
     /// What the user of the circuit `name` must be told if it keeps its layout, and does not [suit](Self::suits) `map`.
     pub fn warning_on(&self, map: &Coupling, name: &str) -> Option<String> {
-        (!self.suits(map)).then(|| {
-            format!(
+        if !self.suits(map) {
+            return Some(format!(
                 "the map is taken to have no directions for {name}, which has a gate against the listed \
                  order. For a one-way device give --layout free, which turns such gates; for any \
                  other list each pair in both orders"
-            )
-        })
+            ));
+        }
+        let [a, b] = self.first_unturned(map.directions())?;
+        Some(format!(
+            "a subroutine or a condition of {name} has a gate from qubit {a} to {b}, against the map's \
+             order, and its result may have that too. For a one-way device turn it round in the input; \
+             for any other list each pair in both orders"
+        ))
+    }
+
+    /// The qubits of a gate against `directions` that a subroutine or a kept statement has, and that a result may keep.
+    fn first_unturned(&self, directions: &Directions) -> Option<[u32; 2]> {
+        let mut calls = Vec::from_iter(self.frame.called_against(directions));
+        calls.retain(|it| !self.directions().lacks(it[0]));
+        let called_on = |gate: &Gate| {
+            let is_a_pair = gate.op.kind.is_gate() && gate.arity() == 2;
+            (calls.iter().find(|it| is_a_pair && it[0] == gate.wires)).map(|it| it[1])
+        };
+        let in_a_body = (!calls.is_empty()).then(|| self.sliced().find_gate(called_on));
+        (in_a_body.flatten()).or_else(|| self.frame.first_kept_only_against(directions))
     }
 
     /// For an input that goes against the directions of `map`, but whose results must keep to them. So it

@@ -10,8 +10,8 @@ use regraft_circuit::{
     Angle, Circuit, Coupling, Directions, Gate, Gates, Held, NO_WIRE, Op, RoutedCode, SlicedCircuit,
 };
 use regraft_qasm::{
-    Basis, Era, Program, Vocabulary, WrittenDirections, before_shallow_seals, kept_blocks,
-    read_input_within, read_qasm_as_in, with_blocks_kept, with_shallow_seals,
+    Basis, Era, Program, Vocabulary, WrittenDirections, as_of_0_4_0, before_shallow_seals,
+    kept_blocks, read_input_within, read_qasm_as_in, with_blocks_kept, with_shallow_seals,
 };
 use regraft_rules::{Library, RulesChoice};
 use regraft_runtime::time::Instant;
@@ -96,6 +96,10 @@ fn lower_text<G: Into<SlicedCircuit>>(
 ) -> anyhow::Result<Lowered> {
     let reading = lower_into_its_library(text, &recipe.rules, libraries, &read)?;
     let reading = (reading.0.into_sliced(), reading.1, reading.2, reading.3);
+    if recipe.is_of_0_4_0 && reading.0.frame.keeps_a_huge_call() {
+        drop(reading);
+        return lower_text(precedent, &as_of_0_4_0(text), (recipe, libraries), read);
+    }
     if recipe.keeps_blocks && reading.0.frame.has_bodies()
         || is_called_both_ways(&reading.0, text, recipe, reading.2.checker.library())?
     {

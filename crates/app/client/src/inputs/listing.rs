@@ -1,12 +1,13 @@
 //! Which files one path of the command line stands for, and what manifests say of each.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
+use rustix::io::Errno;
 
 use super::InputFile;
 use super::compressed::{is_compressed, plain_name, text_bytes};
@@ -27,9 +28,21 @@ fn has_reports(folder: &Path) -> bool {
         .all(|it| folder.join(it).is_file())
 }
 
+/// Whether `path` is a folder, or cannot be examined and may well be one.
+fn may_be_a_folder(path: &Path) -> bool {
+    match path.metadata() {
+        Ok(metadata) => metadata.is_dir(),
+        Err(error) => {
+            let is_absent = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+            let is_a_loop = error.raw_os_error() == Some(Errno::LOOP.raw_os_error());
+            !is_absent && !is_a_loop && !has_ending(&plain_name(path), &ENDINGS)
+        }
+    }
+}
+
 /// The files in `root` and its subfolders, in order. It leaves out what is hidden, subfolders that hold a job's
 /// reports, and the folder `skipped`. Links are followed, but no folder is read twice. A subfolder that cannot be
-/// listed is among them in place of its files.
+/// listed or entered is among them in place of its files.
 pub fn files_under(root: &Path, skipped: Option<&Path>) -> io::Result<Vec<PathBuf>> {
     let real = root.canonicalize()?;
     let mut seen = BTreeSet::from_iter(real.ancestors().map(Path::to_owned));
@@ -39,9 +52,14 @@ pub fn files_under(root: &Path, skipped: Option<&Path>) -> io::Result<Vec<PathBu
         if folder != root && (!seen.insert(folder.canonicalize()?) || has_reports(&folder)) {
             continue;
         }
-        let mut paths = match regraft_runtime::fs::read_dir(&folder) {
+        // This fails too for a folder that shows its names, but lets nobody examine them.
+        let inside = folder.join(".");
+        let entries = inside
+            .metadata()
+            .and(regraft_runtime::fs::read_dir(&folder));
+        let mut paths = match entries {
             Err(_) if folder != root => {
-                files.push(folder);
+                files.push(inside);
                 continue;
             }
             entries => Vec::from_iter(entries?.iter().map(|it| it.path())),
@@ -181,13 +199,14 @@ impl Listing<'_> {
                 // `gzip -k` leaves both.
                 let is_a_copy = plain != *it && plain.is_file();
                 // A subfolder that cannot be listed fails as a file that cannot be read does.
-                has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy || it.is_dir()
+                has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy
+                    || may_be_a_folder(it)
             });
         }
         let mut added = Vec::new();
         for file in circuits {
             let mut named = normal(&file)?;
-            named.extend(file.is_dir().then_some("*"));
+            named.extend(may_be_a_folder(&file).then_some("*"));
             let (key, name) = (
                 identity(&file).with_context(cannot_read)?,
                 result_name(named.strip_prefix(base)?),

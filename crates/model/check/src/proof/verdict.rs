@@ -80,14 +80,16 @@ pub struct Refused {
 /// What a proof shows, then [`Accepted::read_alike`], and the three flags of [`Accepted`] in their order.
 type Examined = (Verified, Result<(), ProofError>, [bool; 3]);
 
-/// Follows a proof from the circuit that its diffs `start` from. Also returns [`Accepted::read_alike`].
+/// Follows a proof from the circuit that its diffs `start` from. Also returns [`Accepted::read_alike`]. The frame is
+/// that of the file which was `given`.
 fn lead(
     checker: &Checker,
     (start, output): (&Program<impl Gates>, &Program<impl Gates>),
-    (proof, coupling, is_early): (&[u8], Option<&Coupling>, bool),
+    (proof, coupling, is_early, given): (&[u8], Option<&Coupling>, bool, &Frame),
 ) -> Result<(Verified, Result<(), ProofError>), ProofError> {
     let verified = verify_placed(checker, (start, output), proof, coupling)?;
-    if HugeAngles::of(&output.circuit).is_some_and(|it| it.has_a_sum_beyond(&start.circuit)) {
+    let written = HugeAngles::of(&output.circuit).map(|it| it.without(output.frame.huge_sums()));
+    if written.is_some_and(|it| it.has_a_sum_beyond(&start.circuit, given.huge_sums())) {
         return Err(ProofError::RoundedAngle);
     }
     Ok((verified, check_read_alike(start, output, is_early)))
@@ -135,7 +137,7 @@ fn examine<G: Gates>(
     let is_early = ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
     let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
-    let terms = (proof, coupling, is_early);
+    let terms = (proof, coupling, is_early, &input.program.frame);
     let (mut verified, read_alike) = match (&placed, &reduced) {
         (Some(placed), _) => lead(checker, (&placed.program, output), terms),
         (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms),

@@ -48,6 +48,13 @@ impl Frame {
         (self.placements().flat_map(both_ways)).filter(|it| directions.lacks(it[1]))
     }
 
+    /// A pair that its fences run against `directions`, and never with them, as a swap does.
+    pub fn first_kept_only_against(&self, directions: &Directions) -> Option<[u32; 2]> {
+        let known = &self.pairs_in_fences().known;
+        let mut pairs = known.iter().map(|&(a, b)| [a, b]);
+        pairs.find(|&[a, b]| directions.lacks([a, b]) && !known.contains(&(b, a)))
+    }
+
     /// The qubits of a gate against `directions` that its fences run, and those of its `input` do not.
     pub fn first_new_against(&self, directions: &Directions, input: &Frame) -> Option<[u32; 2]> {
         let new = (self.pairs_in_fences().known).difference(&input.pairs_in_fences().known);

@@ -126,6 +126,7 @@ impl Frame {
                 .ok_or(DecodeError::Invalid("an unknown gate to keep"))?;
         }
         let frame = Frame {
+            huge_calls: Default::default(),
             version,
             registers,
             texts,

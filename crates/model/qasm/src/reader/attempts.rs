@@ -52,7 +52,8 @@ pub(crate) fn read_packing(
     if let Purpose::Phase(era) | Purpose::Outline(era) = purpose {
         cursor.era = era;
     }
-    if text.starts_with(shallow::MARK) {
+    let is_of_0_4_0 = text[..cursor.start()].contains(shallow::MARK);
+    if is_of_0_4_0 {
         cursor.era = cursor.era.min(Era::Fourth);
     }
     let (stated, minor_version) = header(&mut cursor)?;
@@ -85,7 +86,10 @@ pub(crate) fn read_packing(
             reader.keeps_calls = purpose == Purpose::AsWritten;
             reader.lowered.meter = (purpose == Purpose::Extent).then(CallMeter::default);
             let marks = purpose == Purpose::Natives;
-            (reader.recent.iter_mut()).for_each(|it| it.template.marks_natives = marks);
+            for recent in &mut reader.recent {
+                recent.template.marks_natives = marks;
+                recent.template.opens_huge_calls = is_of_0_4_0;
+            }
             reader.read_all(text, &mut cursor)?;
             // A result declares its registers first, and must be read just as its input is.
             let has_missed_a_register =

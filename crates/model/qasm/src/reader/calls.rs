@@ -33,6 +33,7 @@ impl<'a> Reader<'a> {
             .template
             .fill(self.gate_set, &gate, &arguments)
             .map_err(|error| cursor.error(error))?;
+        self.lowered.huge_calls.note(&recent.template);
         if self.keeps_calls {
             let kept = (recent.template).keep_as_written(self.gate_set, &gate, &arguments);
             kept.map_err(|error| cursor.error(error))?;

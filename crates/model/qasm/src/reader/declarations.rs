@@ -14,6 +14,7 @@ use crate::expression::{Meaning, Value, expression, is_built_in_constant, whole_
 use crate::lexer::{Cursor, Token};
 use crate::namespace::Role;
 use crate::registers::Holds;
+use crate::shallow;
 use crate::standard::STANDARD;
 use crate::version::{Version, is_included};
 
@@ -48,7 +49,8 @@ impl<'a> Reader<'a> {
         let is_qibos = is_first
             && (dialect, cursor.version) == (Dialect::Standard, Version::Two)
             && (cursor.taken_since(0).lines())
-                .any(|it| it.trim_start().starts_with(QIBO_SIGNATURE));
+                .map(|it| it.trim_start_matches(shallow::MARK).trim_start())
+                .any(|it| it.starts_with(QIBO_SIGNATURE));
         if matches!(self.dialect, Dialect::Standard | Dialect::Braket)
             || self.dialect == Dialect::Qibo && dialect.is_quantinuums()
         {

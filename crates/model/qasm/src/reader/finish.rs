@@ -36,6 +36,7 @@ impl Reader<'_> {
             vocabulary,
             meter,
             long_angle_bytes: _,
+            huge_calls,
         } = std::mem::take(&mut self.lowered);
         let extent = meter.map(|it| it.extent(&gates, &fences));
         let version = cursor.version;
@@ -171,6 +172,7 @@ impl Reader<'_> {
             },
             findings,
             bodies,
+            huge_calls: Unstored(huge_calls),
             undefined: Undefined::Known {
                 gates: self.scope.undefined_gates(),
                 has_include: self.has_include,

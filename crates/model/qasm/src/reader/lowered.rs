@@ -7,6 +7,7 @@ use crate::error::Result;
 use crate::fences::Fences;
 use crate::frame::WrittenCounts;
 use crate::registers::{Operand, Registers};
+use crate::shallow::HugeCalls;
 use crate::statement::Statement;
 use crate::template::{LowerError, Template};
 use crate::version::Version;
@@ -29,6 +30,7 @@ pub(super) struct Lowered {
     /// Is there if the calls are measured.
     pub meter: Option<CallMeter>,
     pub long_angle_bytes: usize,
+    pub huge_calls: HugeCalls,
 }
 
 impl Lowered {

@@ -12,7 +12,7 @@ use regraft_circuit::{Cost, Directions, SlicedCircuit};
 use regraft_client::{CouplingChoice, LayoutChoice, bytes_of};
 use regraft_qasm::{
     Basis, Era, KeptGates, Program, QasmError, SlicedFile, WrittenDirections, ZeroList,
-    kept_blocks, read_as_written, read_sliced_as_in, with_blocks_kept,
+    as_of_0_4_0, early_fault, kept_blocks, read_as_written, read_sliced_as_in, with_blocks_kept,
 };
 use regraft_rules::{Library, RulesChoice};
 
@@ -51,18 +51,39 @@ pub fn verdict(
     // Whichever gates both files keep whole, a valid proof shows that they are equal.
     let kept = KeptGates::marked_in(&result).map_err(|it| anyhow!("{}: {it}", output.display()))?;
     let text = kept.imposed_on(&text)?.unwrap_or(text);
-    let circuits = [(input, &*text), (output, &*result)];
     let eras = eras_of(proofs_in(&file).next().unwrap_or_default());
     let by = |library: &Arc<Library>| {
-        let mut verdicts =
-            (eras.iter()).map(|&it| verdict_by((library, it), circuits, &file, terms));
-        let current = verdicts.next().expect("there is a current era");
+        let by_era = |era, [text, result]: [&[u8]; 2]| {
+            verdict_by(
+                (library, era),
+                [(input, text), (output, result)],
+                &file,
+                terms,
+            )
+        };
+        let current = by_era(eras[0], [&text, &result]);
         let may_be_earlier = matches!(
             current,
             Err(_) | Ok(Err(ProofError::OtherInput | ProofError::Frame))
         );
-        let is_its_era = |it: &_| matches!(it, Ok(Ok(_) | Err(ProofError::Assumes(_))));
-        let earlier = may_be_earlier.then(|| verdicts.find(is_its_era));
+        let is_its_era = |it: &_| {
+            use ProofError::{Assumes, Early, RoundedAngle};
+            matches!(it, Ok(Ok(_) | Err(Assumes(_) | Early(_) | RoundedAngle)))
+        };
+        let earlier = |texts: [&[u8]; 2]| {
+            eras[1..]
+                .iter()
+                .map(|&it| by_era(it, texts))
+                .find(is_its_era)
+        };
+        // Every release up to 0.4.0 lowered such calls.
+        let opened = || {
+            let today = read(&text, &Basis::nam(), Era::Current).ok()?;
+            today.program.frame.keeps_a_huge_call().then_some(())?;
+            let [text, result] = [&text, &result].map(|it| as_of_0_4_0(it));
+            earlier([&text, &result])
+        };
+        let earlier = may_be_earlier.then(|| earlier([&text, &result]).or_else(opened));
         earlier.flatten().unwrap_or(current)
     };
     let latest = by(&libraries[0]);
@@ -149,6 +170,11 @@ fn verdict_by(
         Ok(accepted) => accepted,
         Err(refused) => return Ok(Err(refused.error)),
     };
+    if era <= Era::Second
+        && let Some(fault) = early_fault(text, result)?
+    {
+        return Ok(Err(ProofError::Early(fault)));
+    }
     let edition = edition_for(library.listed(), accepted.proof);
     let lowering = lowering_for(&edition, accepted.proof);
     let program = &accepted.input.program;

@@ -1,0 +1,5 @@
+OPENQASM 2.0;
+include "qelib1.inc";
+qreg q[2];
+u3(0.5,100000000000000000.0,0.3) q[0];
+cx q[0],q[1];
