@@ -240,8 +240,8 @@ class Exchange(Generic[Operation]):
 
     def linear(self, constant: float, terms: Iterable[tuple[float, Angle]]) -> str:
         """The text for a constant plus multiples of expressions, which are treated as unrelated."""
-        if _LARGE_ANGLE < abs(constant) < math.inf:
-            constant = math.remainder(constant, 4) if self._in_half_turns else _reduced(constant)
+        if is_large(constant):
+            constant = math.remainder(constant, 4) if self._in_half_turns else reduced(constant)
         parts = [f"{_factor(constant)}*pi" if self._in_half_turns else _number(constant)]
         for factor, expression in terms:
             if expression not in self._symbols:
@@ -480,7 +480,12 @@ def _line(statement: str, *, is_boxed: bool) -> str:
     return f"box {{ {statement} }}\n" if is_boxed else f"{statement}\n"
 
 
-def _reduced(angle: float) -> float:
+def is_large(angle: float) -> bool:
+    """Whether a float would lose too much of a sum with it."""
+    return _LARGE_ANGLE < abs(angle) < math.inf
+
+
+def reduced(angle: float) -> float:
     """The same angle for every gate, from -2 pi to 2 pi. A remainder would round pi first."""
     return 2 * math.atan2(math.sin(angle / 2), math.cos(angle / 2))
 

@@ -19,9 +19,9 @@ from qiskit.quantum_info import Operator
 from qiskit.transpiler import Target
 from qiskit.transpiler.passes import BasisTranslator, GateDirection
 
-from regraft._exchange import Angle
+from regraft._exchange import Angle, is_large, reduced
 from regraft._program import RegraftError
-from regraft._qiskit_angles import as_linear, sample, total
+from regraft._qiskit_angles import angles, as_linear, sample, total
 from regraft._qiskit_open import alone, is_named_rightly
 from regraft._qiskit_phase import add_phase
 from regraft._qiskit_splice import JUMPS, has_blocks, splice
@@ -85,11 +85,14 @@ class Fitter:
         is_backwards = on in self._backwards and step.is_standard_gate()
         if is_backwards and self._runs(step, on[::-1]):
             return False
-        angles = step.params if step.is_standard_gate() else None
-        is_there = self._target.instruction_supported(step.name, on, parameters=angles)
+        values = step.params if step.is_standard_gate() else None
+        is_there = self._target.instruction_supported(step.name, on, parameters=values)
         return is_there and is_named_rightly(step, self._target)
 
     def _rewritten(self, step: CircuitInstruction, on: Sites) -> QuantumCircuit:
+        if step.is_standard_gate() and any(is_large(as_linear(it)[0]) for it in step.params):
+            smaller = map(_smaller, step.params)
+            return self.fitted(alone(step.operation.base_class(*smaller)), on)
         if step.is_standard_gate() and len(on) > 2:
             return self.fitted(step.operation.definition, on)
         if step.is_standard_gate():
@@ -169,6 +172,12 @@ def dead_sites(target: Target) -> set[frozenset[int]]:
     """The qubits and pairs on which some operation has an error of 1."""
     entries = (entry for name in target for entry in target[name].items())
     return {frozenset(on) for on, it in entries if on and it and (it.error or 0) >= 1}
+
+
+def _smaller(angle: Angle) -> Angle:
+    """An equal angle to which a translation can add."""
+    constant, terms = as_linear(angle)
+    return total(angles((reduced(constant), terms))) if is_large(constant) else angle
 
 
 def _in_eighths(rotation: Gate) -> QuantumCircuit | None:

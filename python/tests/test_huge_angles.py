@@ -5,7 +5,12 @@ from pathlib import Path
 import pytest
 from command_line import run, write, write_circuit
 from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import Gate
+from qiskit.circuit.library import CRYGate, RXGate
+from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import Operator
+
+from regraft.qiskit import RegraftPass
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
@@ -42,3 +47,40 @@ def test_the_result_of_a_huge_rzz_verifies_in_a_library_with_a_range() -> None:
     write_circuit("a.qasm", 3, ["h q[1];", f"rzz({1 << 54}) q[2],q[1];", *["cx q[0],q[1];"] * 2])
     run(f"{OPTIMIZE} --rules rz-rx-rzz")
     assert run(f"{VERIFY} --rules rz-rx-rzz", check=False).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "gates",
+    [
+        "rz(1e23) q[0]; rz(3e23) q[0];",
+        "rz(1.2345678901234567e18) q[0]; rz(-1.2345678901234565e18) q[0];",
+        "rz(exp(40)) q[0]; t q[0]; rz(-235385266837020000) q[0];",
+        "gate g(a) r { rz(a) r; t r; rz(-a) r; h r; rz(a) r; } g(1e17) q[0];",
+        "rz(6e9) q[0]; rz(6e9) q[0];",
+    ],
+)
+def test_qiskit_reads_the_result_of_several_as_the_same_circuit(gates: str) -> None:
+    write_circuit("a.qasm", 3, [gates, *["cx q[1],q[2];"] * 2])
+    run(OPTIMIZE)
+    run(VERIFY)
+    before, after = (QuantumCircuit.from_qasm_file(it) for it in FILES)
+    assert "cx" not in after.count_ops()
+    assert Operator(before).equiv(Operator(after))
+
+
+def test_a_gate_of_brakets_with_one_keeps_its_name() -> None:
+    write("a.qasm", ["OPENQASM 3.0;", "qubit[2] q;", "gpi2(1e10) q[0];", *["cnot q[0],q[1];"] * 2])
+    run(OPTIMIZE)
+    run(VERIFY)
+    assert "gpi2(1" in Path("out/a.qasm").read_text()
+
+
+@pytest.mark.parametrize("gate", [RXGate(1e17), CRYGate(1e17)])
+def test_a_target_translates_a_condition_that_has_one_exactly(gate: Gate) -> None:
+    device = GenericBackendV2(2, basis_gates=["rz", "sx", "x", "cz"], control_flow=True, seed=1)
+    circuit = QuantumCircuit(2, 1)
+    with circuit.if_test((0, 0)):
+        circuit.append(gate, range(gate.num_qubits))
+    result = RegraftPass(target=device.target, tries=1000, threads=1)(circuit)
+    before, after = (Operator(it.data[-1].operation.blocks[0]) for it in (circuit, result))
+    assert before.equiv(after)

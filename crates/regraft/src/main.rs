@@ -103,7 +103,7 @@ fn main() -> ExitCode {
         Command::Jobs(args) => commands::jobs::list(args),
         Command::Wait(args) => commands::jobs::wait(args),
         Command::Stop(args) => commands::jobs::stop(args),
-        Command::Fetch(args) => start_pool().and_then(|()| commands::fetch::run(args)),
+        Command::Fetch(args) => commands::fetch::run(args),
         Command::Cluster(args) => commands::cluster::run(args),
         Command::Node(args) => start_pool().and_then(|()| commands::node::run(args)),
         Command::Status(args) => commands::status::run(args),

@@ -129,7 +129,7 @@ impl Destination {
         let (circuit, proof) = (head(&self.circuit)?, head(&self.proof)?);
         if !proof.is_empty() && !is_proof_file(&proof) {
             bail!(in_the_way(&self.proof));
-        } else if !circuit.is_empty() && (proof.is_empty() || !circuit.starts_with(b"OPENQASM ")) {
+        } else if !circuit.is_empty() && (proof.is_empty() || !may_begin_a_program(&circuit)) {
             bail!(in_the_way(&self.circuit));
         }
         Ok(!circuit.is_empty())
@@ -305,6 +305,12 @@ impl Destination {
         };
         Ok(Prepared::New(Synced::new(files)?, lock))
     }
+}
+
+/// A result that is its input's very text may begin with a comment, or have no version.
+fn may_begin_a_program(head: &[u8]) -> bool {
+    let head = head.strip_prefix("\u{feff}".as_bytes()).unwrap_or(head);
+    head.contains(&b';') || matches!(head.trim_ascii_start(), [] | [b'/', b'/' | b'*', ..])
 }
 
 impl Target for Destination {

@@ -296,10 +296,8 @@ fn objection(
     // An input that was returned in its own gates is written again if that is still best.
     let is_unlowered = result.frame.written().gates < gates.cost_of(&result.circuit).gates as u64;
     let keeps_held = || match layout {
-        Some(layout) => {
-            (input.held).are_kept_in(&unplaced(&result.circuit, layout), &input.sliced())
-        }
-        None => input.held.are_kept_in(&result.circuit, &input.sliced()),
+        Some(layout) => input.has_its_held_gates_in(&unplaced(&result.circuit, layout)),
+        None => input.has_its_held_gates_in(&result.circuit),
     };
     let is_shallow = original.allows_depth(|| counts.two_qubit_depth)
         && (layout.is_some() || original.allows_run_of(&result.circuit));

@@ -1,5 +1,6 @@
 //! What a run has finished, told as it goes to another process. That one writes the report if the run dies.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{anyhow, ensure};
@@ -31,6 +32,13 @@ impl Session {
 }
 
 impl Standing {
+    /// Tells the journal of a circuit of a fetched job, which no list of inputs would show.
+    pub(crate) fn announce(&self, name: &str) {
+        if let Some(sink) = &self.journal {
+            let _the_run_does_not_need_it = writeln!(sink.lock(), "{}", serde_json::json!(name));
+        }
+    }
+
     /// Tells the journal the `outcome` of the input `name`, in a job with these `libraries`.
     pub(crate) fn record(
         &self,
@@ -85,22 +93,30 @@ impl Salvage {
     /// been written since the run began stays.
     pub fn write_report(&self, journal: &[u8], cause: &str) -> anyhow::Result<Report> {
         let (mut report, mut outcomes) = (Report::default(), HashMap::default());
-        let entries = serde_json::Deserializer::from_slice(journal).into_iter::<Entry>();
-        for (name, head, outcome) in entries.map_while(Result::ok) {
-            report = head;
-            outcomes.insert(name, outcome);
+        let mut names = BTreeSet::new();
+        for line in journal.split(|&it| it == b'\n') {
+            if let Ok((name, head, outcome)) = serde_json::from_slice::<Entry>(line) {
+                report = head;
+                outcomes.insert(name, outcome);
+            } else if let Ok(name) = serde_json::from_slice::<String>(line) {
+                names.insert(name);
+            }
         }
-        let outcomes = inputs::list(&self.inputs, &self.out)?
-            .into_iter()
-            .map(|input| {
-                let lost = || Err(failure(&input.name, &anyhow!("{cause}")));
-                let (report, workers) = outcomes.remove(&input.name).unwrap_or_else(lost)?;
-                Ok(Finished {
-                    report,
-                    workers,
-                    earnings: Default::default(),
-                })
-            });
+        names.extend(
+            inputs::list(&self.inputs, &self.out)?
+                .into_iter()
+                .map(|it| it.name),
+        );
+        ensure!(!names.is_empty(), "{cause}");
+        let outcomes = names.into_iter().map(|name| {
+            let lost = || Err(failure(&name, &anyhow!("{cause}")));
+            let (report, workers) = outcomes.remove(&name).unwrap_or_else(lost)?;
+            Ok(Finished {
+                report,
+                workers,
+                earnings: Default::default(),
+            })
+        });
         ensure!(report_stamp(&self.out) == self.earlier_report, "{cause}");
         if !self.force {
             own_reports::refuse_others(&self.out)?;

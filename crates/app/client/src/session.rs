@@ -204,7 +204,7 @@ impl Session {
         lowered.input.source = Some(input.path.clone());
         if recipe.layout == LayoutChoice::Free {
             lowered.earlier = (self.sources)
-                .proof_for_layout(input.stem(), &lowered.input)
+                .proof_for_layout(input.stem(), (&lowered, recipe))
                 .unwrap_or(None);
         }
         let (job_library, took) = (lowered.library.clone(), lowered.took);

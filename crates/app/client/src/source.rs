@@ -122,7 +122,7 @@ impl Source {
             || self.claim_unplaced() == Claim::NOTHING && !is_of_it()
         {
             let cause = match self.is_bare() {
-                true => carrying::no_gain(&path),
+                true => carrying::HadNoGain.into(),
                 false => anyhow!(
                     "{path}: it holds no copy of its input, so it serves only that very input"
                 ),

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use regraft_carry::Carried;
-use regraft_owner::carrying::{Claim, OUT_OF_TIME, Weighed};
+use regraft_owner::carrying::{Claim, OUT_OF_TIME, Weighed, cold_start};
 use regraft_owner::earlier::{alike, for_layout, none_is_like, to_try};
-use regraft_owner::{Limit, Original};
+use regraft_owner::{Limit, Lowered, Recipe};
 use regraft_runtime::collections::HashSet;
 use regraft_runtime::task::spawn_blocking;
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -73,10 +73,25 @@ impl Sources {
         marks: Marks,
         resources: Arc<Resources>,
     ) -> Self {
-        let folder = options.from.as_deref().filter(|_| marks.is_begun);
+        let stems = Vec::from_iter(inputs.iter().map(InputFile::stem));
+        Self {
+            resumes: !options.force && matches!(options.limit, Limit::Time(_)),
+            turns: Semaphore::new(options.threads),
+            ..Self::for_stems(options.from.as_deref(), &stems, marks, resources)
+        }
+    }
+
+    /// The same for the inputs with these `stems`, in a run that carries nothing itself.
+    pub fn for_stems(
+        from: Option<&Path>,
+        stems: &[&str],
+        marks: Marks,
+        resources: Arc<Resources>,
+    ) -> Self {
+        let folder = from.filter(|_| marks.is_begun);
         let (headroom, mut unlisted) = (&resources.headroom, listing::Unlisted::new());
         let list = |folder: &Path| {
-            let listed = listing::of((folder, &marks.of_from), inputs, headroom, &mut unlisted);
+            let listed = listing::of((folder, &marks.of_from), stems, headroom, &mut unlisted);
             listed.inspect_err(|cause| warn(folder, cause)).ok()
         };
         let (mut proofs, entries): (Vec<_>, Vec<_>) =
@@ -99,10 +114,7 @@ impl Sources {
             .into_iter()
             .take(most)
             .for_each(Source::keep_open);
-        uncarried.expect(
-            inputs.iter().map(InputFile::stem),
-            proofs.iter().map(|it| it.stamp),
-        );
+        uncarried.expect(stems.iter().copied(), proofs.iter().map(|it| it.stamp));
         Self {
             folder: folder.filter(|_| !proofs.is_empty()).map(Into::into),
             resources,
@@ -110,8 +122,8 @@ impl Sources {
             proofs: proofs.into(),
             entries,
             unlisted,
-            resumes: !options.force && matches!(options.limit, Limit::Time(_)),
-            turns: Semaphore::new(options.threads),
+            resumes: false,
+            turns: Semaphore::new(1),
         }
     }
 
@@ -163,11 +175,11 @@ impl Sources {
         Source::at(&path, stem, &self.resources.headroom).filter(|it| self.resumes && !it.is_bare())
     }
 
-    /// The earlier proof whose layout `input` may take, if that is free. It fails if that cannot be found out.
+    /// The earlier proof whose layout the lowered `input` may take, if that is free. It fails if that cannot be found out.
     pub fn proof_for_layout(
         &self,
         stem: &str,
-        input: &Original,
+        input: (&Lowered, &Recipe),
     ) -> anyhow::Result<Option<Vec<u8>>> {
         let own = self.own(stem);
         let source = for_layout(input, stem, &self.proofs)?.or(own.as_ref());
@@ -222,7 +234,7 @@ impl Sources {
         if !self.may_serve(&target) {
             return None;
         }
-        let (stem, has_layout) = (target.stem.clone(), target.original.has_carried_layout());
+        let (stem, original) = (target.stem.clone(), target.original.clone());
         let (this, job, began) = (self.clone(), standing.clone(), standing.elapsed());
         let left =
             (self.resources.deadline.time()).map_or(Duration::MAX, |it| it.saturating_sub(began));
@@ -244,9 +256,11 @@ impl Sources {
             () = standing.interruption() => Err(anyhow!("the job was interrupted")),
             start = timeout(left / 2, in_turn) => start.unwrap_or_else(|_| Err(anyhow!(OUT_OF_TIME))),
         };
-        if let (Err(cause), false) = (&start, has_layout) {
-            let folder = self.folder.as_deref().unwrap_or(self.resources.out.path());
-            warn(folder, format!("{stem}.qasm starts cold: {cause:#}"));
+        let folder = self.folder.as_deref().unwrap_or(self.resources.out.path());
+        if let Err(cause) = &start
+            && let Some(warning) = cold_start((&original, &stem), folder.display(), cause)
+        {
+            tracing::warn!("{warning}");
         }
         start.ok().flatten()
     }

@@ -228,8 +228,7 @@ impl Uncarried {
         let proof = &state.proofs[&stamp];
         let is_met = |(input, claim): (&String, &Claim)| match *claim {
             Claim::Gain { gain, is_most } => !is_most || state.has(input, gain),
-            Claim::Unusable => true,
-            Claim::Unknown => false,
+            Claim::Unknown | Claim::Unusable => false,
         };
         // An input that had a better start elsewhere may only be a relative of the proof's circuit.
         let is_its_circuit = |(input, claim): (&String, &Claim)| {

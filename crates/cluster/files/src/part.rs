@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 
 use regraft_runtime::fs::read_dir;
 use regraft_runtime::sync::SharedMutex;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, statx};
 use tempfile::{NamedTempFile, TempDir, TempPath};
 
 const PREFIX: &str = ".regraft-";
@@ -23,7 +23,7 @@ const OWNER_SUFFIX: &str = ".owner.part";
 static PARTS: SharedMutex<BTreeSet<PathBuf>> = SharedMutex::new(BTreeSet::new());
 /// By folder, for each that has been rid of orphans.
 static OWNERS: SharedMutex<BTreeMap<PathBuf, Weak<Owner>>> = SharedMutex::new(BTreeMap::new());
-/// The output folders of this process. Each also holds the parts of its subfolders.
+/// The output folders of this process. Each also holds the parts of its subfolders on the same mount.
 static OPENED: SharedMutex<BTreeSet<PathBuf>> = SharedMutex::new(BTreeSet::new());
 /// The folders whose job has ended.
 #[expect(clippy::disallowed_types, reason = "no holder waits for anything")]
@@ -90,13 +90,22 @@ impl Owner {
     }
 }
 
+fn mount_of(folder: &Path) -> Option<(u64, u32, u32)> {
+    let found = statx(CWD, folder, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+    Some((found.stx_mnt_id, found.stx_dev_major, found.stx_dev_minor))
+}
+
 impl Part {
     pub fn create(folder: &Path, options: &OpenOptions) -> io::Result<(File, Self)> {
         let opened = folder.ancestors().find(|it| OPENED.lock().contains(*it));
-        let (folder, swept) = (opened.unwrap_or(folder), SWEPT.read());
-        if swept.contains(folder) {
+        let (top, swept) = (opened.unwrap_or(folder), SWEPT.read());
+        if swept.contains(top) {
             return Err(io::Error::other("the job has ended"));
         }
+        // No file can be renamed from one mount to another.
+        let is_elsewhere =
+            top != folder && mount_of(folder).is_some_and(|it| Some(it) != mount_of(top));
+        let folder = if is_elsewhere { folder } else { top };
         let owner = Owner::of(folder)?;
         let (file, path) = tempfile::Builder::new()
             .prefix(&owner.prefix)
@@ -174,9 +183,9 @@ fn remove_if_orphaned(owner: &Path, parts: &[PathBuf]) -> io::Result<()> {
 /// Removes this process's parts from `folder`, and lets it make no more there.
 pub fn sweep(folder: &Path) {
     SWEPT.write().insert(folder.into());
-    OWNERS.lock().remove(folder);
+    OWNERS.lock().retain(|it, _| !it.starts_with(folder));
     for part in PARTS.lock().iter() {
-        if part.parent() == Some(folder) {
+        if part.starts_with(folder) {
             let _may_be_gone = fs::remove_file(part);
         }
     }

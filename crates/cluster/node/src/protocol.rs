@@ -142,6 +142,8 @@ pub(crate) enum Call {
     TryLinks,
     /// Answered by [`Answer::Membership`].
     Membership(Ask),
+    /// Asks for a blob, even of a job that is deleted and still kept. Answered by [`Answer::Store`].
+    KeptBlob(GroupId, regraft_store::BlobId),
 }
 
 impl Call {
@@ -151,6 +153,7 @@ impl Call {
             Self::Membership(ask) => ask.is_for_clients(),
             // It logs entries under any replica's name.
             Self::Store(_, Request::Adopt(_)) => false,
+            Self::KeptBlob(..) => false,
             _ => true,
         }
     }

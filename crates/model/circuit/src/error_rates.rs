@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::codec::{DecodeError, Reader, put_varint};
-use crate::{Circuit, Effects, Gates};
+use crate::{Circuit, Effects, Gate, Gates};
 
 /// An operation that always fails counts as this likely to work, so that circuits with one can still be compared.
 const LEAST_SUCCESS: f64 = 1e-9;
@@ -56,17 +56,24 @@ impl ErrorRates {
     /// The losses of all two-qubit gates of `circuit`, and of all measurements of its first so many `qubits`.
     pub fn of_circuit(&self, circuit: &impl Gates, effects: &Effects, qubits: u32) -> [f64; 2] {
         let (mut gates, mut readout) = (0.0, 0.0);
-        for slice in circuit.slices() {
-            for gate in slice.iter() {
-                if gate.op.kind.is_gate() && gate.arity() == 2 {
-                    gates += self.of_gate(gate.wires[0], gate.wires[1]);
-                } else if effects.at(&gate.op).is_some_and(|it| it.measures) {
-                    let measured = gate.wires().iter().filter(|&&it| it < qubits);
-                    readout += measured.map(|&it| self.of_readout(it)).sum::<f64>();
-                }
-            }
-        }
+        circuit.each_gate(|gate| {
+            let losses = self.of_step(gate, effects, qubits);
+            (gates, readout) = (gates + losses[0], readout + losses[1]);
+        });
         [gates, readout]
+    }
+
+    /// The same for one `gate` or fence.
+    #[inline]
+    pub fn of_step(&self, gate: &Gate, effects: &Effects, qubits: u32) -> [f64; 2] {
+        if gate.op.kind.is_gate() && gate.arity() == 2 {
+            [self.of_gate(gate.wires[0], gate.wires[1]), 0.0]
+        } else if effects.at(&gate.op).is_some_and(|it| it.measures) {
+            let measured = gate.wires().iter().filter(|&&it| it < qubits);
+            [0.0, measured.map(|&it| self.of_readout(it)).sum()]
+        } else {
+            [0.0; 2]
+        }
     }
 
     /// Appends its one encoding.

@@ -89,6 +89,22 @@ impl Held {
         Held(all.filter_map(release).collect())
     }
 
+    /// These gates of `input`, less those such as `rzz(0)` among these `gates`, which a result may spell in none.
+    pub fn entangling(&self, input: &impl Gates, gates: &GateSet) -> Self {
+        let (mut needed, mut at) = (Vec::new(), 0);
+        let mut held = self.0.iter().peekable();
+        input.each_gate(|gate| {
+            let is_half_turns = || gate.op.angle.as_turns().is_some_and(|it| it << 1 == 0);
+            if held.next_if_eq(&&at).is_some()
+                && !(gates.has_angle(gate.op.kind) && is_half_turns())
+            {
+                needed.push(at);
+            }
+            at += 1;
+        });
+        Self(needed)
+    }
+
     /// Whether a `result` of some other run has the pairs of these gates of `input`, in their order.
     /// Where a qubit has only held gates between two fences, it must have no others.
     pub fn are_kept_in(&self, result: &impl Gates, input: &impl Gates) -> bool {

@@ -2,10 +2,11 @@
 //!
 //! Sums are exact here, but other readers round them to a float: `rz(2^54+pi/4)` is `rz(2^54)` to them. A multiple of
 //! 2π that brought the sum back would be rounded too. So such an angle is only ever doubled, halved or negated.
+//! A call with a huge one is not even lowered, and so no step may make one.
 
 use std::f64::consts::PI;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::real::{Rational, Real};
 use crate::{Angle, Gate, Gates};
@@ -57,7 +58,9 @@ impl Angle {
     /// Whether it is a large sum of these `terms`, of which a float would lose a part.
     #[inline]
     pub fn is_a_large_sum_of<'a>(&self, mut terms: impl Iterator<Item = &'a Angle>) -> bool {
-        self.exceeds(LARGE) && !terms.any(|it| self.is_a_doubling_of(it))
+        let is_like =
+            |it: &Angle| self.is_a_doubling_of(it) && (it.exceeds(HUGE) || !self.exceeds(HUGE));
+        self.exceeds(LARGE) && !terms.any(is_like)
     }
 }
 
@@ -95,6 +98,26 @@ impl HugeAngles {
         };
         !self.0.iter().all(is_given)
     }
+}
+
+/// Whether `result` lacks a huge angle that only one gate of `input` has. That cannot have cancelled, so it has been
+/// added to another.
+pub fn loses_a_huge_angle(input: &impl Gates, result: &impl Gates) -> bool {
+    /// By their digits, which doubling and negating leave alone.
+    fn counts(circuit: &impl Gates, bound: f64) -> FxHashMap<u64, u32> {
+        let mut counts = FxHashMap::default();
+        circuit.each_gate(|gate| {
+            if gate.op.kind.is_gate() && gate.op.angle.exceeds(bound) {
+                let rest = gate.op.angle.to_real().with_pi_part(Rational::ZERO);
+                *counts
+                    .entry(rest.approximate().to_bits() << 12)
+                    .or_default() += 1;
+            }
+        });
+        counts
+    }
+    let [given, left] = [counts(input, LARGE), counts(result, LARGE)];
+    (counts(input, HUGE).keys()).any(|it| given[it] == 1 && !left.contains_key(it))
 }
 
 fn above(bound: f64, circuit: &impl Gates) -> FxHashSet<Angle> {

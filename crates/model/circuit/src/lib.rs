@@ -45,7 +45,7 @@ pub use file_bytes::{FileBytes, Releaser};
 pub use gate_set::{GateSet, GateSetError, Part};
 pub use gates::Gates;
 pub use held::Held;
-pub use large_angles::HugeAngles;
+pub use large_angles::{HugeAngles, loses_a_huge_angle};
 pub use list::list_items;
 pub use non_clifford::NonClifford;
 pub use range::OutOfRange;

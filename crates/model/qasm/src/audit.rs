@@ -228,7 +228,10 @@ impl<'a> Audit<'a> {
                 expected.eq(named) && named.is_empty() == wires.is_empty()
                     || is_bare && named.iter().copied().eq(0..qubits)
             };
-            (&old.text, old.operands.len()) == (&new.text, new.operands.len())
+            // Likewise it gives a condition braces, if the file has the same one with them.
+            let unbraced = |it: &Piece| it.text.replace(['{', '}', ' '], "");
+            (old.text == new.text || unbraced(old) == unbraced(new))
+                && old.operands.len() == new.operands.len()
                 && (old.operands.iter().zip(&new.operands)).all(&mut is_on_its_sites)
         };
         for &number in &self.order {

@@ -128,8 +128,10 @@ impl Template {
         wires: &[u32],
     ) -> Result<(), LowerError> {
         // Readers take such a sum for another angle than its exact value.
-        let is_rounded = !wires.is_empty() && arguments.iter().any(Real::has_huge_parts);
-        if self.kept_gates.has(gate) || self.keeps_for_a_huge_angle(gate, arguments) || is_rounded {
+        let has_huge_parts = arguments.iter().any(Real::has_huge_parts);
+        let is_rounded =
+            !wires.is_empty() && (has_huge_parts || self.keeps_for_a_huge_angle(arguments));
+        if self.kept_gates.has(gate) || is_rounded {
             return self.keep(gate, arguments, wires);
         }
         if gate_set.gives_outline && mark(gate, wires, gate_set, &mut self.gates) {
@@ -189,16 +191,14 @@ impl Template {
         }
     }
 
-    /// Whether `gate` is kept since its definition may add to a huge angle, as that of a standard gate with several
-    /// angles does.
-    fn keeps_for_a_huge_angle(&mut self, gate: &Definition, arguments: &[Real]) -> bool {
-        let may_add = gate.origin != Origin::File
-            && arguments.len() > 1
-            && arguments.iter().any(Real::is_huge);
-        if may_add {
+    /// Whether a call on some qubits is kept for its `arguments`. Readers take a huge one for the nearest float, which
+    /// is another angle, so nothing may be done with its exact value.
+    fn keeps_for_a_huge_angle(&mut self, arguments: &[Real]) -> bool {
+        let has_one = arguments.iter().any(Real::is_huge);
+        if has_one {
             (self.huge_arguments).extend(arguments.iter().map(|it| Angle::new(0, it.clone())));
         }
-        may_add && !self.opens_huge_calls
+        has_one && !self.opens_huge_calls
     }
 }
 
@@ -242,7 +242,7 @@ impl Modified<'_> {
             };
             return plain.expand(template, gate_set);
         }
-        if template.keeps_for_a_huge_angle(gate, self.arguments) {
+        if controls + self.wires.len() > 0 && template.keeps_for_a_huge_angle(self.arguments) {
             return self.keep(template);
         }
         let may_open = match gate.origin {

@@ -1,5 +1,5 @@
 //! Reading a file as 0.4.0 did, which [sealed](crate::verbatim::seals) less. Its diffs and proofs start from that
-//! reading, and lead to a right result if they leave alone what is sealed today. It also lowered a gate such as `u3`
+//! reading, and lead to a right result if they leave alone what is sealed today. It also lowered a call
 //! that has a huge angle, which is right unless a sum with that angle reaches the result.
 
 use regraft_circuit::{HugeAngles, SlicedCircuit};
@@ -41,7 +41,7 @@ pub fn before_shallow_seals(text: &[u8]) -> Option<&[u8]> {
     text.strip_prefix(MARK.as_bytes())
 }
 
-/// What has become of a file's calls of gates such as `u3` that have a huge angle.
+/// What has become of a file's calls that have a huge angle.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct HugeCalls {
     are_kept: bool,

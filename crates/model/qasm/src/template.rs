@@ -49,7 +49,7 @@ pub(crate) struct Template {
     /// Whether a call such as `rzz` also stands as a fence before and after its gates.
     pub marks_natives: bool,
     pub kept_gates: KeptGates,
-    /// Whether a gate such as `u3` is lowered even with a huge angle, as up to 0.4.0.
+    /// Whether a call is lowered even with a huge angle, as up to 0.4.0.
     pub opens_huge_calls: bool,
     /// The arguments of such calls, whether or not they are lowered.
     pub huge_arguments: Vec<Angle>,

@@ -12,7 +12,7 @@ use crate::read::slices::read_outline;
 
 /// The pairs on which a file runs gates, each in the order in which it is written. A swap that is
 /// lowered is only in the last.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WrittenDirections {
     directed: FxHashSet<[u32; 2]>,
     /// Also those of gates such as `cz`, whose qubits may change places.

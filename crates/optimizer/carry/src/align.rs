@@ -4,9 +4,11 @@
 //! agree, and spread along the edges. The surest labels go first, so that an edit is approached from
 //! all sides before anything is guessed. A wrong pair costs gain, never correctness.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 
 use regraft_circuit::{Circuit, Gate};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::labels::{NONE, Wiring};
 
@@ -40,7 +42,15 @@ pub(crate) fn partners(earlier: &Circuit, new: &Circuit) -> Vec<u32> {
     }
     pairs.seed(&wirings.map(Wiring::cones));
     if (0..2).all(|side| pairs.single(side).next().is_some()) {
-        pairs.seed(&wirings.map(|it| it.near(RADIUS)));
+        // In a circuit that repeats, fronts from both ends would meet some turns apart. So the end that agrees for
+        // longer takes all that it can first.
+        let mut ends = [wirings.map(Wiring::pasts), wirings.map(Wiring::futures)];
+        ends.sort_by_cached_key(|it| Reverse(shared(it)));
+        let near = wirings.map(|it| it.near(RADIUS));
+        for labels in &ends {
+            pairs.seed_from_an_end(labels, &near);
+        }
+        pairs.seed(&near);
         let kinds = |it: &Circuit| it.gates.iter().map(|gate| gate.op.kind.0.into()).collect();
         let near = |radius| wirings.map(|it| it.near(radius));
         for labels in [near(2), near(0), circuits.map(kinds)] {
@@ -53,6 +63,12 @@ pub(crate) fn partners(earlier: &Circuit, new: &Circuit) -> Vec<u32> {
     }
     let [partners, _] = pairs.partners;
     partners
+}
+
+/// How many earlier gates have a label that some new one has.
+fn shared([earlier, new]: &Labels) -> usize {
+    let new = FxHashSet::from_iter(new);
+    earlier.iter().filter(|it| new.contains(it)).count()
 }
 
 struct Pairs<'a> {
@@ -94,6 +110,27 @@ impl Pairs<'_> {
                 }
             }
         }
+    }
+
+    /// Pairs the gates that alone have their whole past or future, by these `labels`, and spreads from them. That of a
+    /// gate beside a fence says little, so what is `near` must agree too.
+    fn seed_from_an_end(&mut self, labels: &Labels, near: &Labels) {
+        let [earlier, new] = [0, 1].map(|side| {
+            let mut only = FxHashMap::default();
+            for (at, &label) in (0..).zip(&labels[side]) {
+                only.entry(label).and_modify(|it| *it = NONE).or_insert(at);
+            }
+            only
+        });
+        for at in Vec::from_iter(self.single(0)) {
+            if let Some(&other) = new.get(&labels[0][at]).filter(|&&it| it != NONE)
+                && earlier[&labels[0][at]] != NONE
+                && near[0][at] == near[1][other as usize]
+            {
+                self.pair(at as u32, other);
+            }
+        }
+        self.spread(labels);
     }
 
     /// Pairs single gates with equal labels, the rarest labels first, and spreads from each pair.

@@ -72,10 +72,28 @@ impl Wiring {
         self.cones_of(circuit.gates.iter().map(own).collect())
     }
 
-    fn cones_of(&self, mut labels: Vec<u64>) -> Vec<u64> {
+    /// Hashes of each gate's whole past.
+    pub fn pasts(&self) -> Vec<u64> {
+        self.with_pasts(self.own.clone())
+    }
+
+    /// Hashes of each gate's whole future.
+    pub fn futures(&self) -> Vec<u64> {
+        self.with_futures(self.own.clone())
+    }
+
+    fn cones_of(&self, labels: Vec<u64>) -> Vec<u64> {
+        self.with_futures(self.with_pasts(labels))
+    }
+
+    fn with_pasts(&self, mut labels: Vec<u64>) -> Vec<u64> {
         for (at, ports) in self.beside.iter().enumerate() {
             labels[at] = joined(labels[at], &ports[..2], &labels);
         }
+        labels
+    }
+
+    fn with_futures(&self, mut labels: Vec<u64>) -> Vec<u64> {
         for (at, ports) in self.beside.iter().enumerate().rev() {
             labels[at] = joined(labels[at], &ports[2..], &labels);
         }

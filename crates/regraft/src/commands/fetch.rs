@@ -5,12 +5,13 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
 
-use regraft_client::{JobFiles, Standing, remote};
+use regraft_client::{JobFiles, Salvage, Standing, remote};
 
 use super::cluster::Target;
 use super::optimize::{interrupt_on_signal, sum_up};
-use crate::allocator;
 use crate::arguments::read_coupling;
+use crate::watcher::Watcher;
+use crate::{allocator, exhaustion};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,11 +40,19 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allocator::unmap_when_freed();
     allocator::wait_when_refused(None);
+    let salvage = Salvage::new(&[], &args.out, args.force);
+    // SAFETY: no thread has been started yet.
+    let (_watcher, journal) = unsafe { Watcher::start(salvage, &args.out, args.json) }.unzip();
+    let standing = Standing::new(Instant::now()).recorded_in(journal);
+    fetch(args, standing.into()).inspect_err(|_| exhaustion::end_if_spent())
+}
+
+fn fetch(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
+    super::start_pool()?;
     let files = JobFiles {
         inputs: args.inputs,
         coupling: args.coupling.as_deref().map(read_coupling).transpose()?,
     };
-    let standing = Arc::new(Standing::new(Instant::now()));
     args.target.run(async |client| {
         let signals = tokio::spawn(interrupt_on_signal(standing.clone())?);
         let report = remote::fetch(

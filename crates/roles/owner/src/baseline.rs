@@ -23,6 +23,7 @@ use std::sync::OnceLock;
 use regraft_circuit::codec::{DecodeError, Reader};
 use regraft_circuit::{
     Directions, Extent, FileBytes, Gates, HugeAngles, NonClifford, SlicedCircuit,
+    loses_a_huge_angle,
 };
 use regraft_qasm::{
     Basis, Program, Vocabulary, WrittenCounts, WrittenDirections, read_sliced, with_blocks_kept,
@@ -378,7 +379,10 @@ impl Original {
         }
         // Only an earlier release's diffs, or a gate's one spelling, make such a sum.
         let made = self.given().frame.huge_sums();
-        if HugeAngles::of(result).is_some_and(|it| it.has_a_sum_beyond(&self.sliced(), made)) {
+        if HugeAngles::of(result).is_some_and(|it| it.has_a_sum_beyond(&self.sliced(), made))
+            || self.given().frame.has_lowered_a_huge_call()
+                && loses_a_huge_angle(&self.sliced(), result)
+        {
             return Ok(Some(Unchanged::RoundedAngle));
         }
         self.how_worse(result)

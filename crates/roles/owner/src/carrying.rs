@@ -2,7 +2,7 @@
 
 use anyhow::{Context, anyhow};
 use regraft_carry::{Carried, CarryError, Input, carry, may_take_layout};
-use regraft_check::{History, input_of};
+use regraft_check::{History, Outline, ids_of, input_of};
 use regraft_circuit::Cost;
 use regraft_job::CheckedPage;
 use regraft_job::protocol::Experience;
@@ -35,7 +35,7 @@ pub const OUT_OF_TIME: &str = "the time for carrying ran out";
 pub enum Claim {
     /// There has been no time or no memory to find out.
     Unknown,
-    /// This run cannot read it. One with another library may.
+    /// This run cannot use it. One with other options may.
     Unusable,
     /// It has been placed.
     Gain {
@@ -75,15 +75,19 @@ impl Weighed {
     pub fn or(self, other: Self) -> Self {
         std::cmp::max_by_key(self, other, |it| {
             let worth = it.start.as_ref().ok().map(|it| (it.gain, it.is_complete));
-            (worth, it.claim == Claim::Unknown)
+            (worth, it.claim == Claim::Unknown, !it.had_no_gain())
         })
+    }
+
+    fn had_no_gain(&self) -> bool {
+        self.start.as_ref().is_err_and(|it| it.is::<HadNoGain>())
     }
 
     /// Its start, or why it is none. There is nothing to say of a proof that was only tried for its name, and so
     /// unless any `is_alike`.
     pub fn outcome(self, is_alike: bool) -> Option<anyhow::Result<Carried>> {
         let is_placed = matches!(self.claim, Claim::Gain { .. });
-        (self.start.is_ok() || is_alike || !is_placed).then_some(self.start)
+        (self.start.is_ok() || is_alike || !is_placed || self.had_no_gain()).then_some(self.start)
     }
 }
 
@@ -93,13 +97,33 @@ pub fn memory_bytes(original: &Original, earlier_gates: u64, proof_bytes: u64) -
 }
 
 /// Why the proof `source` is no start, if nothing of it holds.
-pub fn no_gain(source: &str) -> anyhow::Error {
+fn no_gain(source: &str) -> anyhow::Error {
     anyhow!("no gain of {source} holds, or what holds adds T gates or rotations")
+}
+
+/// Why a proof is no start, if its own search changed nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("its earlier result had no gain")]
+pub struct HadNoGain;
+
+/// The warning for `original`, which is called `stem` and has no start from `source` for this `cause`. There is none if
+/// nothing was there to lose.
+pub fn cold_start(
+    (original, stem): (&Original, &str),
+    source: impl std::fmt::Display,
+    cause: &anyhow::Error,
+) -> Option<String> {
+    let what = match original.has_carried_layout() {
+        true => "only its layout is",
+        false => "nothing is",
+    };
+    (!cause.is::<HadNoGain>())
+        .then(|| format!("{stem}.qasm starts cold: {what} carried from {source} for it: {cause:#}"))
 }
 
 /// The warning for the circuit `name`, whose carried diffs the store has refused for this `cause`.
 pub fn refused(name: &str, cause: impl std::fmt::Display) -> String {
-    format!("nothing is carried from its earlier result: the search of {name} starts cold: {cause}")
+    format!("{name} starts cold: nothing is carried from its earlier result: {cause}")
 }
 
 /// Places the `proof` that is called `source` on `original`, for as long as that `is_wanted`.
@@ -119,6 +143,11 @@ pub fn weigh(
         depth: original.depth.as_ref(),
     };
     let is_most = |it: &Carried| 2 * it.gain.two_qubit >= it.earlier_gain.two_qubit;
+    if Outline::of(proof).is_ok_and(|it| !it.has_diffs) {
+        let claim = with_what_is_withheld(Claim::NOTHING, original, proof, true);
+        return Weighed::none(claim, HadNoGain.into());
+    }
+    let mut is_whole = false;
     let (claim, start) = match carry(proof, input, &is_wanted) {
         Err(cause @ CarryError::NoInput) => (Claim::NOTHING, Err(cause.into())),
         Err(cause @ CarryError::NoMemory) => (Claim::Unknown, Err(cause.into())),
@@ -126,13 +155,14 @@ pub fn weigh(
         Ok(part) if !is_wanted() => (Claim::Unknown, part.filter(is_most).context(OUT_OF_TIME)),
         Ok(None) => {
             return Weighed::none(
-                with_its_layout(Claim::NOTHING, original, proof),
+                with_what_is_withheld(Claim::NOTHING, original, proof, false),
                 no_gain(source),
             );
         }
         Ok(Some(carried)) => {
             let (gain, is_most) = (carried.gain, is_most(&carried));
             let (held, of) = (gain.two_qubit, carried.earlier_gain.two_qubit);
+            is_whole = held >= of;
             tracing::debug!(
                 from = source,
                 gain = held,
@@ -148,17 +178,31 @@ pub fn weigh(
         }
     };
     Weighed {
-        claim: with_its_layout(claim, original, proof),
+        claim: with_what_is_withheld(claim, original, proof, is_whole),
         start: start.with_context(|| source.to_owned()),
     }
 }
 
-/// Raises the `claim` of a `proof` whose layout would serve `original`, which has another, as for lack of time. Its
-/// diffs then say little, so it claims what a result must gain to be as cheap as its own.
-fn with_its_layout(claim: Claim, original: &Original, proof: &[u8]) -> Claim {
+/// Raises the `claim` of a `proof` that has more for the same circuit under other options, or in a layout that this run
+/// has not taken, as for lack of time. Its diffs then say little, so it claims what a result must gain to be as cheap as
+/// its own. `is_whole` says that all of them hold.
+fn with_what_is_withheld(claim: Claim, original: &Original, proof: &[u8], is_whole: bool) -> Claim {
+    let (Claim::Gain { gain: held, .. }, Ok(outline)) = (claim, Outline::of(proof)) else {
+        return claim;
+    };
+    let may_take_its_layout = || may_take_layout(proof, &original.unplaced().circuit());
+    if outline.has_layout && !original.is_layout_free {
+        // The costs of two layouts cannot be compared.
+        return match may_take_its_layout() {
+            true => Claim::Unusable,
+            false => claim,
+        };
+    }
+    let is_withheld = || match outline.has_layout {
+        true if !original.has_carried_layout() => may_take_its_layout(),
+        _ => !is_whole && outline.has_diffs && is_of_its_circuit(original, proof),
+    };
     let owed = || {
-        (original.is_layout_free && !original.has_carried_layout()).then_some(())?;
-        may_take_layout(proof, &original.unplaced().circuit()).then_some(())?;
         let (library, placed) = (original.checker.library(), input_of(proof).ok()??);
         let (history, gates) = (
             History::read(library, &placed, proof).ok()?,
@@ -172,15 +216,19 @@ fn with_its_layout(claim: Claim, original: &Original, proof: &[u8]) -> Claim {
         let dearer = gates.cost_of(&original.sliced()) - (gates.cost_of(&placed) - gain);
         Some(Cost::new(dearer.two_qubit, i64::MIN))
     };
-    match claim {
-        Claim::Gain { gain, .. } => {
-            (owed().filter(|&it| it > gain)).map_or(claim, |gain| Claim::Gain {
-                gain,
-                is_most: true,
-            })
-        }
-        _ => claim,
+    match is_withheld().then(owed).flatten().filter(|&it| it > held) {
+        Some(gain) => Claim::Gain {
+            gain,
+            is_most: true,
+        },
+        None => claim,
     }
+}
+
+/// Whether `proof` starts from `original` as it is searched, or as it was before its layout or its zeros.
+fn is_of_its_circuit(original: &Original, proof: &[u8]) -> bool {
+    let forms = [original, original.unplaced(), original.given()];
+    ids_of(proof).is_some_and(|ids| forms.iter().any(|it| it.is_input_of(ids)))
 }
 
 /// What a search of so many `tries` starts with after `carried`. It skips the methods of a young circuit,

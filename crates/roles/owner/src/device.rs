@@ -48,6 +48,12 @@ impl Original {
         Ok(())
     }
 
+    /// Whether a `result` of some other run has the gates that this one holds.
+    pub fn has_its_held_gates_in(&self, result: &impl Gates) -> bool {
+        let (input, gates) = (self.sliced(), self.checker.library().gate_set());
+        self.held.is_empty() || (self.held.entangling(&input, gates)).are_kept_in(result, &input)
+    }
+
     fn check_sites(&self, result: &Program<impl Gates>, form: Form) -> Result<(), ProofError> {
         let Some(pairs) = &self.coupling else {
             return Ok(());

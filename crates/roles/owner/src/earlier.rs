@@ -15,7 +15,9 @@ use regraft_store::Wire;
 use serde::{Deserialize, Serialize};
 
 use crate::carrying::{Claim, OUT_OF_TIME};
+use crate::lowering::Lowered;
 use crate::original::Original;
+use crate::recipe::Recipe;
 
 /// An input that shares less with each earlier one is new.
 pub(crate) const LEAST_LIKENESS: f64 = 0.3;
@@ -133,9 +135,24 @@ pub fn to_try<'a, T: Candidate>(alike: &[&T], stem: &str, proofs: &'a [T]) -> Ve
         .collect()
 }
 
-/// The one of `proofs` whose layout the `input` that is called `stem` may take. A night with no time has a layout
-/// too, so one that has been searched comes first.
+/// The one of `proofs` whose layout the `lowered` input that is called `stem` may take. One with a layout was made with
+/// its file's blocks kept.
 pub fn for_layout<'a, T: Candidate>(
+    (lowered, recipe): (&Lowered, &Recipe),
+    stem: &str,
+    proofs: &'a [T],
+) -> anyhow::Result<Option<&'a T>> {
+    if let Some(text) = (lowered.text_with_bodies.as_ref()).filter(|_| !proofs.is_empty())
+        && let whole = lowered.without_bodies(text, recipe)?
+        && let Some(proof) = likest_for_layout(&whole.input, stem, proofs)?
+    {
+        return Ok(Some(proof));
+    }
+    likest_for_layout(&lowered.input, stem, proofs)
+}
+
+/// A night with no time has a layout too, so one that has been searched comes first.
+fn likest_for_layout<'a, T: Candidate>(
     input: &Original,
     stem: &str,
     proofs: &'a [T],

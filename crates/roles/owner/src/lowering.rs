@@ -46,6 +46,8 @@ pub struct Lowered {
     pub took: Duration,
     /// A proof whose layout it may take, if that is free.
     pub earlier: Option<Vec<u8>>,
+    /// The time of which carrying that takes its share, unless it is what is left of the job's.
+    pub time_to_carry: Option<Duration>,
     /// Its file, if that has calls which are kept for a reader's sake, and which may keep it from being placed.
     pub(crate) text_with_kept_calls: Option<Vec<u8>>,
     /// Its file, if that has bodies and its layout is free.
@@ -179,6 +181,7 @@ fn settle<G: Into<SlicedCircuit>>(
     let text_if = |is_wanted: bool| (may_be_placed && is_wanted).then(|| text.to_vec());
     Ok(Lowered {
         earlier: None,
+        time_to_carry: None,
         text_with_kept_calls: text_if(input.frame.can_lower_misread_calls()),
         text_with_bodies: text_if(input.frame.has_bodies()),
         is_in_a_devices_gates,

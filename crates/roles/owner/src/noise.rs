@@ -18,9 +18,13 @@ impl Original {
 
     /// The chance that no two-qubit gate or measurement of a `result` in that `frame` fails, if its map tells.
     pub fn success_of(&self, result: &impl Gates, frame: &Frame) -> Option<f64> {
-        let [gates, readout] =
-            (self.error_rates()?).of_circuit(result, &frame.effects(), frame.qubits());
-        Some((-gates - readout).exp())
+        let (rates, effects, qubits) = (self.error_rates()?, frame.effects(), frame.qubits());
+        let mut loss = 0.0;
+        frame.each_gate_as_it_runs(result, |gate, turns| {
+            let [gates, readout] = rates.of_step(gate, &effects, qubits);
+            loss += (gates + readout) * turns as f64;
+        });
+        Some((-loss).exp())
     }
 
     /// What it would lose by `rates` with so many `two_qubit` gates, on the pairs and qubits that it has.

@@ -62,8 +62,16 @@ impl Lowered {
     pub fn place(mut self, recipe: &Recipe, placing: &Placing) -> anyhow::Result<Original> {
         let (earlier, library, began) = (self.earlier.take(), self.library.clone(), Instant::now());
         let has_bodies = self.input.frame.has_bodies();
+        let limit = self.time_to_carry.map(Limit::Time);
+        let carrying = limit.map(|limit| Placing {
+            limit,
+            elapsed: Duration::ZERO,
+            ..*placing
+        });
+        let carrying = carrying.as_ref().unwrap_or(placing);
         let original = self.settle(recipe, &|unplaced| {
-            placing.choose(unplaced, earlier.as_deref(), (&library, recipe.seed), began)
+            let earlier = earlier.as_deref().map(|proof| (proof, carrying));
+            placing.choose(unplaced, earlier, (&library, recipe.seed), began)
         })?;
         if has_bodies && !original.frame.has_bodies() {
             (placing.warn)(format!(
@@ -138,7 +146,7 @@ impl Placing<'_> {
     fn choose(
         &self,
         unplaced: &Unplaced,
-        earlier: Option<&[u8]>,
+        earlier: Option<(&[u8], &Placing)>,
         (library, seed): (&JobLibrary, u64),
         began: Instant,
     ) -> anyhow::Result<Option<Original>> {
@@ -150,9 +158,9 @@ impl Placing<'_> {
             Fit::Against | Fit::Off => input.counts()?.two_qubit + handicap,
         };
         let mut carried = None;
-        if let Some(proof) = earlier {
-            carried = self.as_in(proof, unplaced);
-            match self.count_after(proof, carried.as_ref().unwrap_or(input)) {
+        if let Some((proof, carrying)) = earlier {
+            carried = carrying.as_in(proof, unplaced);
+            match carrying.count_after(proof, carried.as_ref().unwrap_or(input)) {
                 Ok(count) if carried.is_some() && fit == Fit::Off => bar = count,
                 Ok(count) if count < bar && (carried.is_some() || fit == Fit::Runs) => bar = count,
                 _ => carried = None,

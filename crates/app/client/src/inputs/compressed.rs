@@ -1,31 +1,65 @@
 //! Reads a file as the text that it holds, whether or not its ending says that it is compressed.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use flate2::read::MultiGzDecoder;
+use flate2::bufread::GzDecoder;
 use lzma_rust2::XzReader;
 use regraft_circuit::FileBytes;
 
 /// No circuit within the limit on gates needs more. An endless pipe must not fill the disks.
 pub(crate) const MAX_TEXT_BYTES: u64 = 16 << 30;
-/// The most memory that an `.xz` file may ask for. `xz -9` takes a quarter of it.
-const MAX_XZ_KIB: u32 = 256 << 10;
+/// The most memory that an `.xz` or `.zst` file may ask for. `xz -9` takes a quarter of it.
+const MAX_WINDOW_KIB: u32 = 256 << 10;
 const PIECE_BYTES: usize = 256 << 10;
 
 type Reader = Box<dyn Read + Send>;
 type Decoder = fn(File) -> io::Result<Reader>;
 
 const DECODERS: [(&str, Decoder); 3] = [
-    ("gz", |file| Ok(Box::new(MultiGzDecoder::new(file)))),
+    ("gz", |file| {
+        Ok(Box::new(Members(Some(GzDecoder::new(BufReader::new(
+            file,
+        ))))))
+    }),
     ("xz", |file| {
         let file = BufReader::new(file);
-        Ok(Box::new(XzReader::new_mem_limit(file, true, MAX_XZ_KIB)))
+        Ok(Box::new(XzReader::new_mem_limit(
+            file,
+            true,
+            MAX_WINDOW_KIB,
+        )))
     }),
-    ("zst", |file| Ok(Box::new(zstd::Decoder::new(file)?))),
+    ("zst", |file| {
+        let mut decoder = zstd::Decoder::new(file)?;
+        decoder.window_log_max((MAX_WINDOW_KIB << 10).ilog2())?;
+        Ok(Box::new(decoder))
+    }),
 ];
+
+/// The members of a `.gz` file, one after another. Zeros may follow each, as on a tape or in a padded block.
+struct Members(Option<GzDecoder<BufReader<File>>>);
+
+impl Read for Members {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(member) = &mut self.0 {
+            let length = member.read(buffer)?;
+            if length > 0 || buffer.is_empty() {
+                return Ok(length);
+            }
+            let rest = member.get_mut();
+            while let zeros @ 1.. = rest.fill_buf()?.iter().take_while(|&&it| it == 0).count() {
+                rest.consume(zeros);
+            }
+            let has_more = !rest.fill_buf()?.is_empty();
+            let next = self.0.take().filter(|_| has_more);
+            self.0 = next.map(|it| GzDecoder::new(it.into_inner()));
+        }
+        Ok(0)
+    }
+}
 
 fn decoder(path: &Path) -> Option<Decoder> {
     let own = path.extension()?;

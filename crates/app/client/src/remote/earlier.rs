@@ -125,10 +125,18 @@ impl Earlier {
         let gather = async {
             match from.to_str().filter(|_| !is_folder(from)) {
                 Some("latest") => {
+                    if from.join("report.json").exists() {
+                        tracing::warn!(
+                            "--from latest is the last job; give ./latest for that folder"
+                        );
+                    }
                     self.of_job(&self.latest(&batch.terms.name).await?, &proofs)
                         .await
                 }
-                Some(id) => self.of_job(id, &proofs).await.context("it is no folder"),
+                Some(id) => self
+                    .of_job(id, &proofs)
+                    .await
+                    .context("it is no folder of results"),
                 None => self.of_folder((from, inputs), &proofs).await,
             }
         };
@@ -346,7 +354,10 @@ impl Offering<'_> {
             .await?;
         let is_too_long = source.stamp.bytes > MAX_PROOF_BYTES;
         let ids = match ids {
-            _ if source.is_bare() => return Ok(Offer::Withheld),
+            // A short one is sent, so that its circuit is known to have nothing to lose.
+            _ if source.is_bare() && source.stamp.bytes > SMALL_PROOF_BYTES => {
+                return Ok(Offer::Withheld);
+            }
             Ok(ids) if !is_too_long => ids,
             unusable => {
                 warn(

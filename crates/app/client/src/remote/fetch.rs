@@ -1,5 +1,6 @@
 //! Writes the results of a job, finished or not.
 
+mod inheritance;
 mod unfinished;
 
 use std::collections::BTreeMap;
@@ -71,10 +72,17 @@ pub async fn fetch(
     let (within, folder) = (deadline.clone(), out.to_owned());
     let open = move || Resources::within(within, &folder, circuits, cores, false, force);
     let resources = regraft_runtime::task::spawn_blocking(open).await??;
+    let mut collector = Collector::new(client, resources.into(), circuits, cores);
+    let _for_a_salvage = standing.job.set(id.into());
+    for entry in &survey.entries {
+        standing.announce(&entry.name);
+    }
+    let sources = inheritance::sources(&survey, &collector.resources);
+    collector.sources = (deadline.within(Task::Wait, "the job was found", sources)).await?;
     let fetch = &Fetch {
         client,
         id,
-        collector: Arc::new(Collector::new(client, resources.into(), circuits, cores)),
+        collector: Arc::new(collector),
         given: given.into_iter().map(|it| (it.name.clone(), it)).collect(),
         files,
         survey,
@@ -89,10 +97,10 @@ pub async fn fetch(
             .within(Task::SmallWait, "it was fetched", fetch.circuit(entry))
             .await;
         standing.finished.fetch_add(1, Relaxed);
-        (
-            entry.place,
-            fetched.map_err(|error| failure(&entry.name, &error)),
-        )
+        let part = fetched.map_err(|error| failure(&entry.name, &error));
+        let outcome = part.as_ref().map(|it| (&it.circuit, &it.workers[..]));
+        standing.record(&entry.name, &fetch.collector.libraries, outcome);
+        (entry.place, part)
     });
     // In the order of their places, since sums of seconds depend on it.
     let outcomes: BTreeMap<_, _> = each.buffer_unordered(UNDER_WAY).collect().await;
@@ -114,7 +122,10 @@ pub async fn fetch(
         }));
     }
     let report = fetch.collector.report(id, outcomes, None).await;
-    fetch.collector.resources.uncarried.settle();
+    match &fetch.collector.sources {
+        Some(sources) => regraft_runtime::task::block_in_place(|| sources.close()),
+        None => fetch.collector.resources.uncarried.settle(),
+    }
     fetch.collector.resources.out.sweep();
     Ok(Report {
         is_unfinished,

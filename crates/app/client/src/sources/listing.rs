@@ -16,9 +16,19 @@ use crate::inputs::{InputFile, files_under};
 use crate::source::Source;
 use crate::uncarried::{is_copy, stem_of};
 
-/// Whether the argument of `--from` is a folder, and not a job's ID or `latest`.
+/// Whether the argument of `--from` on a cluster is a folder, and not `latest` or a job's ID. A folder hides the job of
+/// its name only if it may hold results.
 pub(crate) fn is_folder(from: &Path) -> bool {
-    from.exists() || from.to_str().is_none_or(|it| it.contains('/'))
+    let may_hold_results = || {
+        let has_a_proof =
+            |files: Vec<PathBuf>| files.iter().any(|it| stem_of(it).is_some() || it.is_dir());
+        !Mark::read(from).0.is_empty()
+            || files_under(from, None).map_or_else(|it| may_pass(&it), has_a_proof)
+    };
+    match from.to_str() {
+        Some("latest") => false,
+        name => name.is_none_or(|it| it.contains('/')) || may_hold_results(),
+    }
 }
 
 /// The real paths of the folders that are there, but may have proofs that could not be listed.
@@ -68,10 +78,10 @@ pub(super) fn marked(
     proofs.filter(|(_, entry)| mark.has(entry)).collect()
 }
 
-/// Those of a `folder` that has this `mark`, each in its role for these `inputs`. It fails if there are none.
+/// Those of a `folder` that has this `mark`, each in its role for the inputs with these `stems`. It fails if there are none.
 pub(super) fn of(
     (folder, mark): (&Path, &Mark),
-    inputs: &[InputFile],
+    stems: &[&str],
     headroom: &Arc<Headroom>,
     unlisted: &mut Unlisted,
 ) -> anyhow::Result<Vec<(Source, Entry)>> {
@@ -81,7 +91,7 @@ pub(super) fn of(
     let (real, others) = (real_path(folder)?, marked(mark, headroom, unlisted));
     proofs.extend(others.into_iter().filter(|(_, entry)| entry.folder != real));
     ensure!(!proofs.is_empty(), "it holds no proofs");
-    let names = HashSet::from_iter(inputs.iter().map(InputFile::stem));
+    let names = HashSet::from_iter(stems.iter().copied());
     for (source, entry) in &mut proofs {
         let is_current = entry.folder == real && names.contains(&*source.stem);
         if is_copy(&source.path) || !is_current && mark.has(entry) {
@@ -99,6 +109,7 @@ pub(crate) fn proofs_in_folder(
     inputs: &[InputFile],
 ) -> anyhow::Result<Arc<[Source]>> {
     let (mark, unlisted) = (Mark::read(folder), &mut Unlisted::new());
-    let proofs = of((folder, &mark), inputs, &Headroom::new(1), unlisted)?;
+    let stems = Vec::from_iter(inputs.iter().map(InputFile::stem));
+    let proofs = of((folder, &mark), &stems, &Headroom::new(1), unlisted)?;
     Ok(proofs.into_iter().map(|it| it.0).collect())
 }

@@ -1,12 +1,14 @@
-//! Saving a group's input, with its library only where that may be missing.
+//! Saving a group's input, with its library only where that may be missing, and reading what an input names of
+//! another job.
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use regraft_control::JobKey;
 use regraft_runtime::collections::HashSet;
-use regraft_store::{Batch, BlobId, Receipt, Record, Refusal, Request};
+use regraft_store::{Batch, BlobId, Receipt, Record, Refusal, Request, Response};
 
-use super::{BLOBS_UNDER_WAY, Client};
+use super::{BLOBS_UNDER_WAY, Client, store_response};
+use crate::protocol::Call;
 use crate::{Error, GroupSpec, NodeName};
 
 /// An input up to this weight goes in one piece to one replica: the least work for the group.
@@ -31,6 +33,21 @@ impl LibraryHolders {
 }
 
 impl Client {
+    /// The blob `id` of `group`, even if its job is deleted, for as long as that is kept. Only a node may ask.
+    pub async fn kept_blob(&self, group: &GroupSpec, id: BlobId) -> Result<Vec<u8>, Error> {
+        let ask = |node: NodeName| async move {
+            match store_response(self.call(&node, Call::KeptBlob(group.id, id)).await?)? {
+                Response::Blob(bytes) if BlobId::of(&bytes) == id => Ok(bytes.into_vec()),
+                _ => Err(Error::wrong_answer()),
+            }
+        };
+        if group.replicas.is_empty() {
+            return Err(Error::Deleted);
+        }
+        let of_any = || select_ok(group.replicas.iter().map(|it| Box::pin(ask(it.clone()))));
+        Ok(self.persist(of_any).await?.0)
+    }
+
     /// Saves the batches that [`Input::pack`](regraft_store::Input::pack) made.
     pub async fn save_input(&self, group: &GroupSpec, batches: Vec<Batch>) -> Result<(), Error> {
         let records = batches.into_iter().flat_map(|batch| batch.records);

@@ -47,6 +47,9 @@ impl Host {
                 Ok(_place) => self.request(group, request).await.map(Answer::Store),
                 Err(lag) => Ok(Answer::Overloaded(lag)),
             },
+            Call::KeptBlob(group, id) => {
+                (self.request(group, Request::Blob(id)).await).map(Answer::Store)
+            }
             Call::Service(group, request) => {
                 let service = self.service().ok_or(Refusal::Unknown)?;
                 if self.has_bookmark(group)

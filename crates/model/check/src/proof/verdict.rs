@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use regraft_circuit::{Angle, Circuit, Coupling, Gates, HugeAngles};
+use regraft_circuit::{Angle, Circuit, Coupling, Gates, HugeAngles, loses_a_huge_angle};
 use regraft_diff::root_id;
 use regraft_qasm::{Basis, Frame, KnownZeros, Program};
 use regraft_rules::Library;
@@ -89,7 +89,9 @@ fn lead(
 ) -> Result<(Verified, Result<(), ProofError>), ProofError> {
     let verified = verify_placed(checker, (start, output), proof, coupling)?;
     let written = HugeAngles::of(&output.circuit).map(|it| it.without(output.frame.huge_sums()));
-    if written.is_some_and(|it| it.has_a_sum_beyond(&start.circuit, given.huge_sums())) {
+    if written.is_some_and(|it| it.has_a_sum_beyond(&start.circuit, given.huge_sums()))
+        || given.has_lowered_a_huge_call() && loses_a_huge_angle(&start.circuit, &output.circuit)
+    {
         return Err(ProofError::RoundedAngle);
     }
     Ok((verified, check_read_alike(start, output, is_early)))

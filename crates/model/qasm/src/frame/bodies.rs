@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use regraft_circuit::{Cost, GateSet, Gates};
+use regraft_circuit::{Cost, Gate, GateSet, Gates};
 
 use super::{Frame, Unstored};
 use crate::body::begins_a_body;
@@ -62,8 +62,21 @@ impl Frame {
         if times.is_empty() {
             return kept.saturating_add_signed(cost.two_qubit);
         }
-        let (effects, mut times) = (self.effects(), times.iter());
-        let (mut nesting, mut sum) = (Nesting::new(&effects, circuit.width()), *kept);
+        let mut sum = *kept;
+        self.each_gate_as_it_runs(circuit, |gate, turns| {
+            let cost = gates.cost(gate.op.kind).two_qubit as u64;
+            sum = sum.saturating_add(cost.saturating_mul(turns));
+        });
+        sum
+    }
+
+    /// Shows `visit` each gate of `circuit` but the edges of bodies, and how often it runs by that count.
+    pub fn each_gate_as_it_runs(&self, circuit: &impl Gates, mut visit: impl FnMut(&Gate, u64)) {
+        let (effects, mut times) = (self.effects(), self.bodies.executions.times.iter());
+        if times.len() == 0 {
+            return circuit.each_gate(|gate| visit(gate, 1));
+        }
+        let mut nesting = Nesting::new(&effects, circuit.width());
         // By depth.
         let mut turns = [1; 1 << u8::BITS];
         circuit.each_gate(|gate| match nesting.step(gate) {
@@ -71,12 +84,8 @@ impl Frame {
                 turns[depth] = times.next().copied().unwrap_or(1);
             }
             (_, Some(effect)) if effect.ends => _ = times.next(),
-            (depth, _) => {
-                let cost = gates.cost(gate.op.kind).two_qubit as u64;
-                sum = sum.saturating_add(cost.saturating_mul(turns[depth]));
-            }
+            (depth, _) => visit(gate, turns[depth]),
         });
-        sum
     }
 
     /// How much of that is its `surplus`: see [`Vocabulary::surplus`](crate::Vocabulary::surplus).

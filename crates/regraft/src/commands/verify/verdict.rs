@@ -155,9 +155,17 @@ fn verdict_by(
         ours.zip(theirs)
             .is_some_and(|(a, b)| a.circuit == b.circuit && a.frame.is_written_like(&b.frame))
     };
+    // It may be in other words, or have gates that do nothing.
+    let has_the_inputs_pairs = || {
+        let read = |text| WrittenDirections::read(text, library.result_gates(), late).ok();
+        read(text).is_some_and(|it| Some(it) == read(result))
+    };
     let verdict = match judged(true)? {
         // The input in its own gates runs wherever it ran, though a `swap` in it lowers to both directions.
-        Err(it) if matches!(it.error, ProofError::Direction(..)) && is_the_input() => {
+        Err(it)
+            if matches!(it.error, ProofError::Direction(..))
+                && (is_the_input() || has_the_inputs_pairs()) =>
+        {
             judged(false)?
         }
         verdict => verdict,

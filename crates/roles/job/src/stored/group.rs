@@ -183,6 +183,26 @@ impl FileGroup {
             None => self.read(&attachment.file).await,
         }
     }
+
+    /// The same for a node, even if it lies in an earlier job that has been deleted since.
+    pub async fn inherited(&self, attachment: &Attachment) -> anyhow::Result<Vec<u8>> {
+        let (client, file) = (&self.client, &attachment.file);
+        let is_hidden =
+            |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Error::Deleted | Error::Hidden));
+        let id = match (self.attached(attachment).await, attachment.elsewhere) {
+            (Err(cause), Some(id)) if is_hidden(&cause) => id,
+            (read, _) => return read,
+        };
+        let seating = client.control().seats(&[id]).await?.remove(0);
+        let spec = client.learn(&seating.context("its job has been deleted, and is kept no more")?);
+        let mut bytes = Vec::new();
+        (bytes.try_reserve_exact(file.bytes as usize)).context("it would not fit in memory")?;
+        for &piece in &file.pieces {
+            bytes.extend(File::unpack(&client.kept_blob(&spec, piece).await?).context(UNREADABLE)?);
+        }
+        ensure!(bytes.len() as u64 == file.bytes, UNREADABLE);
+        Ok(bytes)
+    }
 }
 
 fn readable(notes: Vec<Vec<u8>>) -> Vec<Note> {

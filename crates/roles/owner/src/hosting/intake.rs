@@ -254,13 +254,14 @@ impl Tenure {
                 marks.around(place).await
             }
             None if recipe.layout == LayoutChoice::Free => {
-                let earlier = self.proof_for_layout(dossier, &lowered.input);
-                let earlier = timeout(self.time_left() / 4, earlier)
+                let earlier = self.proof_for_layout(dossier, (&lowered, recipe));
+                let earlier = timeout(self.time_to_carry(dossier) / 4, earlier)
                     .await
                     .ok()
                     .and_then(Result::ok)
                     .flatten();
                 lowered.earlier = earlier.and_then(|it| Some(proofs_in(&it).next()?.to_vec()));
+                lowered.time_to_carry = Some(self.time_to_carry(dossier));
                 let placers = (self.job.placers).get_or_init(|| Semaphore::new(self.node.cores));
                 let _turn = placers.acquire().await;
                 let (id, outgrown) = (self.fence.circuit, &self.node.outgrown);

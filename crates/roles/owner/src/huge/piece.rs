@@ -125,6 +125,7 @@ pub(crate) fn lower_piece(
         earlier: None,
         text_with_kept_calls: None,
         text_with_bodies: None,
+        time_to_carry: None,
         is_in_a_devices_gates: false,
         is_routed: true,
         max_depth: MaxDepth::Unbounded,

@@ -65,7 +65,8 @@ impl Upload {
     /// What `--from` names. A folder has one name, however it was spelt.
     pub(super) fn origin(&self) -> Option<Vec<u8>> {
         let from = self.batch.from.as_ref()?;
-        let path = from.canonicalize().unwrap_or_else(|_| from.clone());
+        let real = crate::sources::is_folder(from).then(|| from.canonicalize().ok());
+        let path = real.flatten().unwrap_or_else(|| from.clone());
         Some(path.into_os_string().into_encoded_bytes())
     }
 

@@ -1,6 +1,7 @@
 //! What a circuit on a node takes from the earlier proofs that its client has offered.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use regraft_carry::Carried;
@@ -12,13 +13,15 @@ use regraft_runtime::time::Instant;
 use tokio::time::timeout;
 
 use super::{Dossier, stored_library};
-use crate::carrying::{Claim, OUT_OF_TIME, Weighed, memory_bytes, weigh};
+use crate::carrying::{Claim, OUT_OF_TIME, Weighed, cold_start, memory_bytes, weigh};
 use crate::earlier::{Claims, EarlierProofs, alike, for_layout, none_is_like, to_try};
 use crate::hosting::tenure::Tenure;
-use crate::{Original, Precedent};
+use crate::{Lowered, Original, Precedent, Recipe};
 
 /// Control holds each circuit's claims. With more, its client takes it to have made none.
 const MOST_CLAIMS: usize = 64;
+/// The least time that an owner counts on for carrying, if it begins after the deadline.
+const LATE_TIME: Duration = Duration::from_secs(30);
 
 impl Dossier {
     fn stem(&self) -> &str {
@@ -28,6 +31,15 @@ impl Dossier {
 }
 
 impl Tenure {
+    /// The time of which carrying takes its share. Earlier gain is worth more than the last of a job's time, and once
+    /// that is over there is none to save.
+    pub(super) fn time_to_carry(&self, dossier: &Dossier) -> Duration {
+        match self.time_left() {
+            Duration::ZERO => LATE_TIME.max(dossier.time()),
+            left => left.max(dossier.time() / 2),
+        }
+    }
+
     async fn earlier_proofs(&self, dossier: &Dossier) -> anyhow::Result<Option<&EarlierProofs>> {
         let Some(list) = dossier.manifest.attachments.get(attachment::EARLIER) else {
             return Ok(None);
@@ -42,25 +54,30 @@ impl Tenure {
         if let Some(library) = stored_library(&dossier.brief.circuit.rounds) {
             return Precedent::Library(library);
         }
-        match timeout(self.time_left() / 4, self.earlier_proofs(dossier)).await {
+        match timeout(
+            self.time_to_carry(dossier) / 4,
+            self.earlier_proofs(dossier),
+        )
+        .await
+        {
             Ok(Ok(Some(list))) => Precedent::Proofs(&list.proofs),
             _ => Precedent::NONE,
         }
     }
 
-    /// The earlier proof whose layout `input` may take.
+    /// The earlier proof whose layout the `lowered` input may take.
     pub(super) async fn proof_for_layout(
         &self,
         dossier: &Dossier,
-        input: &Original,
+        (lowered, recipe): (&Lowered, &Recipe),
     ) -> anyhow::Result<Option<Vec<u8>>> {
         let proofs = self
             .earlier_proofs(dossier)
             .await?
             .map_or(&[][..], |it| &it.proofs);
-        let found = block_in_place(|| for_layout(input, dossier.stem(), proofs))?;
+        let found = block_in_place(|| for_layout((lowered, recipe), dossier.stem(), proofs))?;
         match (found.map(|it| &it.proof)).or(dossier.manifest.attachments.get(attachment::RESUME)) {
-            Some(file) => Ok(Some(dossier.files.attached(file).await?)),
+            Some(file) => Ok(Some(dossier.files.inherited(file).await?)),
             None => Ok(None),
         }
     }
@@ -86,7 +103,7 @@ impl Tenure {
             Ok(())
         };
         admit(0)?;
-        let bytes = files.attached(file).await?;
+        let bytes = files.inherited(file).await?;
         let outline = block_in_place(|| Outline::of(latest(&bytes)));
         admit(outline.ok().and_then(|it| it.input_gates).unwrap_or(0)).map(|()| bytes)
     }
@@ -100,7 +117,7 @@ impl Tenure {
         let (files, stem, left, began) = (
             &dossier.files,
             dossier.stem(),
-            self.time_left(),
+            self.time_to_carry(dossier),
             Instant::now(),
         );
         let is_wanted = || began.elapsed() < left / 3 && !self.is_stopped.load(Relaxed);
@@ -166,10 +183,10 @@ impl Tenure {
             (_, Err(cause)) | (Some(Err(cause)), _) => Err(cause),
             (None, _) => Err(none_is_like(original, stem)),
         };
-        if let (Err(cause), false) = (&start, original.has_carried_layout()) {
-            self.warn(format!(
-                "nothing is carried from {source}: {stem}.qasm starts cold: {cause:#}"
-            ));
+        if let Err(cause) = &start
+            && let Some(warning) = cold_start((original, stem), source, cause)
+        {
+            self.warn(warning);
         }
         if claims.by_hash.len() > MOST_CLAIMS {
             claims = Claims::default();

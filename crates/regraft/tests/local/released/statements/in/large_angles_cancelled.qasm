@@ -1,0 +1,8 @@
+OPENQASM 2.0;
+include "qelib1.inc";
+qreg q[2];
+rz(1e23) q[0];
+rz(-1e23) q[0];
+h q[1];
+cx q[0],q[1];
+cx q[0],q[1];
