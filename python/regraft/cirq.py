@@ -112,7 +112,11 @@ def _optimize(
         circuit.all_operations,
     )
     lines = _lines(circuit.all_operations(), exchange, set(ignored), phases)
-    result, phase, report = exchange.run(lines, builder)
+    try:
+        result, phase, report = exchange.run(lines, builder)
+    except RegraftError:
+        _refuse_a_gate_off(listed_pairs(options.get("coupling")), circuit, qubits)
+        raise
     if result is None:
         return circuit.unfreeze(copy=True), report
     total = sympy.Add(*phases, as_sum(phase))
@@ -126,6 +130,18 @@ def _optimize(
         gates = (it for it in result if isinstance(it.gate, cirq.EigenGate))
         check_pairs(([places[q] for q in it.qubits] for it in gates), {*map(frozenset, allowed)})
     return whole, report
+
+
+def _refuse_a_gate_off(
+    pairs: Iterable[Collection[int]], circuit: cirq.AbstractCircuit, qubits: Sequence[cirq.Qid]
+) -> None:
+    """The program would name its qubits by their positions, and advise a free layout."""
+    allowed, places = {*map(frozenset, pairs)}, {qubit: at for at, qubit in enumerate(qubits)}
+    for on in chain.from_iterable(map(_coupled, circuit.all_operations())) if allowed else ():
+        if len(on) == 2 and frozenset(places[it] for it in on) not in allowed:
+            raise RegraftError(
+                f"it is not routed: a gate joins {on[0]} and {on[1]}, which are not coupled"
+            ) from None
 
 
 def _no_gates(circuit: cirq.AbstractCircuit) -> Iterator[Kept]:

@@ -190,3 +190,10 @@ def test_a_clean_qubit_stays_known_across_a_conditioned_cz(gate: cirq.Gate, left
     operations = [*optimize(circuit, clean=[a], tries=20_000).all_operations()]
     assert kept in operations
     assert sum(it.gate == cirq.CNOT for it in operations) == left
+
+
+def test_a_gate_off_the_pairs_is_named_by_its_qubits() -> None:
+    a, b, c = cirq.GridQubit.rect(1, 3)
+    circuit = cirq.Circuit(cirq.CZ(a, b), cirq.CZ(a, c))
+    with pytest.raises(RegraftError, match=r"joins q\(0, 0\) and q\(0, 2\), [a-z ]*$"):
+        optimize(circuit, pairs=[(a, b), (b, c)], tries=10)

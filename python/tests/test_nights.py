@@ -1,7 +1,9 @@
 """Jobs on a sound cluster keep earlier nights' gain, and refuse no result of their own."""
 
 import shutil
+import subprocess
 from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -10,6 +12,7 @@ from clusters import ask, finish, listed, must, running, submit, within
 from command_line import (
     gain,
     in_time,
+    needs_root,
     promise,
     reported,
     run,
@@ -18,6 +21,7 @@ from command_line import (
     write_line_map,
 )
 
+FULL_DISK = "mount -t tmpfs -o nr_inodes=1,mode=700 none"
 FREE = "--coupling line.map --layout free"
 
 
@@ -120,6 +124,7 @@ def test_fetch_short_of_memory_leaves_no_parts_and_no_old_report(
         assert not (is_new and reported(out) == reported("old")), done.stderr
 
 
+@needs_root
 @pytest.mark.parametrize("options", ["", FREE])
 def test_a_night_that_begins_after_its_deadline_has_the_gain_of_the_last(
     cluster: Cluster, options: str
@@ -127,17 +132,24 @@ def test_a_night_that_begins_after_its_deadline_has_the_gain_of_the_last(
     write_line_map("line.map", 8)
     write_circuit("in/a.qasm", 8, toffolis(8, 8, 1) * 3)
     run(f"optimize in --out monday --threads 1 --tries 200k {options}")
-    stages = list(Path("cluster").glob("n*/owner"))
-    assert len(stages) == 3
-    for folder in stages:
-        shutil.rmtree(folder)
-        folder.touch()
-    job = submit(cluster, f"in --from monday --time 4s {options}")
-    assert ask(cluster, f"wait {job}").code == 1
-    for folder in stages:
-        folder.unlink()
-        folder.mkdir()
+    with ExitStack() as cleanup:
+        for node in cluster.nodes:
+            (folder := Path("cluster", node, "staging")).mkdir(exist_ok=True)
+            subprocess.run([*FULL_DISK.split(), folder], check=True)
+            cleanup.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+        job = submit(cluster, f"in --from monday --time 10s {options}")
+        assert ask(cluster, f"wait {job}").code == 1
     assert within(100, lambda: listed(cluster, job).get("state") == "finished")
     finish(cluster, job, "tuesday")
     first, second = (reported(it)[0]["after"]["two_qubit"] for it in ("monday", "tuesday"))
     assert second <= first
+
+
+def test_jobs_counts_a_placed_input_before_routing(cluster: Cluster) -> None:
+    write_line_map("line.map", 10)
+    write_circuit("a.qasm", 10, toffolis(10, 12, 1))
+    job = submit(cluster, f"a.qasm {FREE} --time 5s")
+    finish(cluster, job, "out")
+    in_time(said := listed(cluster, job).get("two_qubit_before"), "the circuit's start")
+    in_time(results := [it for it in reported("out") if not it["fault"]], "the result")
+    promise(said == results[0]["before"]["two_qubit"], (said, results[0]["before"]))

@@ -113,3 +113,13 @@ def test_an_unchanged_result_in_other_words_verifies(coupling: str, text: str) -
     run(f"optimize a.qasm {BRIEFLY} --coupling {coupling}")
     assert reported("out")[0]["unchanged"]
     run(f"verify a.qasm out/a.qasm out/a.proof --coupling {coupling}")
+
+
+@pytest.mark.parametrize("rules", ["auto", "h-x-rz-cx", "rz-sx-x-cz"])
+def test_an_rzz_that_the_file_turns_round_may_be_alone_in_a_block(rules: str) -> None:
+    lines = ["gate rzz(t) a,b { cx b,a; rz(t) a; cx b,a; }", "qubit[3] q;", "bit[1] c;"]
+    lines += ["if (c[0]) { rzz(0.1) q[0],q[1]; }"]
+    lines += ["for int i in [0:1] { rzz(0.2) q[1],q[2]; cx q[0],q[2]; cx q[0],q[2]; }"]
+    write("a.qasm", [*STANDARD, *lines])
+    run(f"optimize a.qasm {BRIEFLY} --rules {rules}")
+    run("verify a.qasm out/a.qasm out/a.proof")

@@ -13,6 +13,7 @@ mod outlet;
 mod signals;
 mod watcher;
 mod whole;
+mod wording;
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write};
@@ -88,11 +89,14 @@ fn main() -> ExitCode {
         _ => "warn,openraft=off",
     };
     let filter = EnvFilter::try_from_env("REGRAFT_LOG").unwrap_or_else(|_| EnvFilter::new(shown));
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(|| outlet::Log)
-        .with_ansi(io::stderr().is_terminal())
-        .init();
+        .with_ansi(io::stderr().is_terminal());
+    match matches!(cli.command, Command::Node(_)) || std::env::var_os("REGRAFT_LOG").is_some() {
+        true => log.init(),
+        false => log.event_format(wording::ForPeople).init(),
+    }
     std::panic::set_hook(Box::new(report_panic));
     let outcome = match cli.command {
         Command::Optimize(args) => commands::optimize::run(args),

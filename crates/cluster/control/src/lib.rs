@@ -22,6 +22,7 @@ mod command;
 mod deletion;
 mod earlier;
 mod floor;
+mod given;
 mod group;
 mod health;
 mod ids;

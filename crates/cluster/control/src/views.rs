@@ -201,7 +201,10 @@ impl State {
         let count = |holds: fn(&&Circuit) -> bool| job.listed().iter().filter(holds).count() as u32;
         let costs = job.listed().iter().filter_map(|it| {
             let now = it.cost()?;
-            Some((it.first_cost().unwrap_or(now).two_qubit, now.two_qubit))
+            Some((
+                it.two_qubit_before().unwrap_or(now.two_qubit),
+                now.two_qubit,
+            ))
         });
         let (two_qubit_before, two_qubit) = costs.fold((0i64, 0i64), |sum, it| {
             (sum.0.saturating_add(it.0), sum.1.saturating_add(it.1))

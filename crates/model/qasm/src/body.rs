@@ -21,6 +21,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use crate::definition::{Body, Definition, Origin};
+use crate::era::Era;
 use crate::expression::{Meaning, Names};
 use crate::keywords::is_built_in;
 use crate::lexer::{Cursor, Token};
@@ -142,6 +143,15 @@ impl Survey<'_, '_> {
             }
             is_at_a_gate = token == Token::At;
         }
+        let gate = gate.map(|gate| match &gate.body {
+            // A result renames such a gate, which then reads as the file's own.
+            Body::Alias { written, .. }
+                if written.is_for_a_device && cursor.era == Era::Current =>
+            {
+                written
+            }
+            _ => gate,
+        });
         (gate.filter(|_| is_fixed)).map_or(0, |it| weight(it).max(is_controlled.into()))
     }
 

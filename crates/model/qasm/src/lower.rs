@@ -90,6 +90,10 @@ impl Template {
         arguments: &[Real],
         wires: &[u32],
     ) -> Result<(), LowerError> {
+        if self.opens_huge_calls {
+            let huge = arguments.iter().filter(|it| it.is_huge());
+            (self.huge_arguments).extend(huge.map(|it| Angle::new(0, it.clone())));
+        }
         if self.marks_natives && gate.qubits == 2 && is_native_entangler(&gate.name) {
             return self.expand_between_marks(gate_set, gate, arguments, wires);
         }
@@ -195,9 +199,7 @@ impl Template {
     /// is another angle, so nothing may be done with its exact value.
     fn keeps_for_a_huge_angle(&mut self, arguments: &[Real]) -> bool {
         let has_one = arguments.iter().any(Real::is_huge);
-        if has_one {
-            (self.huge_arguments).extend(arguments.iter().map(|it| Angle::new(0, it.clone())));
-        }
+        self.has_a_huge_call |= has_one;
         has_one && !self.opens_huge_calls
     }
 }

@@ -52,13 +52,10 @@ pub(crate) struct HugeCalls {
 impl HugeCalls {
     /// Notes those in the call that `template` holds.
     pub fn note(&mut self, template: &Template) {
-        match (
-            template.huge_arguments.is_empty(),
-            template.opens_huge_calls,
-        ) {
-            (true, _) => {}
-            (false, false) => self.are_kept = true,
-            (false, true) => {
+        match (template.has_a_huge_call, template.opens_huge_calls) {
+            (false, _) => {}
+            (true, false) => self.are_kept = true,
+            (true, true) => {
                 self.are_lowered = true;
                 (self.sums).add_sums(&template.gates, &template.huge_arguments);
             }

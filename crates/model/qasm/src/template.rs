@@ -51,7 +51,9 @@ pub(crate) struct Template {
     pub kept_gates: KeptGates,
     /// Whether a call is lowered even with a huge angle, as up to 0.4.0.
     pub opens_huge_calls: bool,
-    /// The arguments of such calls, whether or not they are lowered.
+    /// Whether it has such a call, lowered or not.
+    pub has_a_huge_call: bool,
+    /// The huge angles that the file itself has written in it, if they are lowered.
     pub huge_arguments: Vec<Angle>,
 }
 
@@ -80,6 +82,7 @@ impl Template {
             marks_natives: false,
             kept_gates: KeptGates::default(),
             opens_huge_calls: false,
+            has_a_huge_call: false,
             huge_arguments: Vec::new(),
         }
     }
@@ -88,6 +91,7 @@ impl Template {
         self.gates.clear();
         self.fences.clear();
         self.huge_arguments.clear();
+        self.has_a_huge_call = false;
         (self.fence_wires, self.long_angle_bytes) = (0, 0);
         self.phase = self.phase.take().map(|_| Real::default());
     }

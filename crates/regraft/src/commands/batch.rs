@@ -125,9 +125,12 @@ pub fn parse_time(text: &str) -> Result<Duration, String> {
 
 /// The library in a file. It warns if that cannot support the whole search.
 fn load_library(path: &Path) -> anyhow::Result<Arc<Library>> {
+    /// `rules check` has the rest of a longer rule.
+    const RULE_BYTES: usize = 50;
+
     let library = images::load(path)?;
     if let stages_off @ [_, ..] = &library.stages_off()[..] {
-        let stages = super::rules::list_stages_off(stages_off);
+        let stages = super::rules::list_stages_off(stages_off, RULE_BYTES);
         display::note(format_args!(
             "warning: the library cannot support the whole search\n  {}",
             stages.trim_end().replace('\n', "\n  ")

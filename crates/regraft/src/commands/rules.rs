@@ -114,12 +114,12 @@ fn support(library: &Library) -> String {
         stages if stages.is_empty() => {
             format!("every stage of the search is on, with {lemmas} lemmas\n")
         }
-        stages => list_stages_off(&stages),
+        stages => list_stages_off(&stages, usize::MAX),
     }
 }
 
-/// The stages and the rules that they lack, in lines. Each rule is spelt out once.
-pub fn list_stages_off(stages: &[StageOff]) -> String {
+/// The stages and the rules that they lack, in lines. Each rule is spelt out once, in at most so many `bytes`.
+pub fn list_stages_off(stages: &[StageOff], bytes: usize) -> String {
     let (mut text, mut rules) = (String::new(), Vec::new());
     for StageOff {
         stage,
@@ -140,10 +140,17 @@ pub fn list_stages_off(stages: &[StageOff]) -> String {
         };
     }
     for (rule, number) in rules.iter().zip(1..) {
-        text += &format!("[{number}] {rule}\n");
+        let rest = if rule.len() > bytes { " ..." } else { "" };
+        text += &format!(
+            "[{number}] {}{rest}\n",
+            &rule[..rule.floor_char_boundary(bytes)]
+        );
     }
     if !rules.is_empty() {
-        text += "`regraft rules complete` writes an edition with what is needed\n";
+        text.insert_str(
+            0,
+            "`regraft rules complete` writes an edition with what is needed\n",
+        );
     }
     text
 }

@@ -9,13 +9,23 @@ fn count(statements: &[String], gate: &str) -> usize {
 
 #[test]
 fn rotations_stay_apart_if_their_sum_could_not_be_read_back() {
-    for [a, b] in [["pi/3^12000", "pi/5^8000"], ["9e299", "8e299"]] {
-        for body in [
-            format!("rz({a}) q[0]; rz({b}) q[0]; cx q[0],q[1]; cx q[0],q[1];"),
-            format!("rz({a}) q[0]; cx q[0],q[1]; rz({b}) q[0]; cx q[0],q[1];"),
+    // A huge one is a fence, which no gate passes.
+    for ([a, b], around) in [(["pi/3^12000", "pi/5^8000"], 0), (["9e299", "8e299"], 2)] {
+        for (body, cx) in [
+            (
+                format!("rz({a}) q[0]; rz({b}) q[0]; cx q[0],q[1]; cx q[0],q[1];"),
+                0,
+            ),
+            (
+                format!("rz({a}) q[0]; cx q[0],q[1]; rz({b}) q[0]; cx q[0],q[1];"),
+                around,
+            ),
         ] {
             let (statements, _) = Desk::new().optimize(&body);
-            assert_eq!([count(&statements, "rz"), count(&statements, "cx")], [2, 0]);
+            assert_eq!(
+                [count(&statements, "rz"), count(&statements, "cx")],
+                [2, cx]
+            );
         }
     }
 }

@@ -53,7 +53,7 @@ fn released_proofs_of_equal_circuits_verify() {
 #[test]
 fn released_results_that_qibo_or_qdk_would_run_otherwise_are_refused() {
     for (case, verdict) in verdicts_on_released("misread") {
-        let said = stderr(&verdict);
+        let said = String::from_utf8_lossy(&verdict.stdout);
         assert_eq!(verdict.status.code(), Some(1), "{case:?}");
         assert!(said.contains("optimise it again"), "{case:?}: {said}");
     }

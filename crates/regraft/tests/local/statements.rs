@@ -184,7 +184,7 @@ fn a_subroutine_or_a_condition_whose_own_cx_go_against_the_map_gets_a_warning() 
         ("bit c; if (c) cx q[1], q[0];".into(), true),
         (def("cx a, b;") + "f(q[0], q[1]); f(q[1], q[2]);", false),
         (def("swap a, b; cz b, a;") + "f(q[0], q[1]);", false),
-        (def("cz b, a;") + "f(q[0], q[1]);", false),
+        (def("cz b, a;") + "f(q[0], q[1]);", true),
         ("bit c; if (c) cx q[0], q[1];".into(), false),
     ] {
         let desk = Desk::new();

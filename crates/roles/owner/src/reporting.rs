@@ -45,6 +45,12 @@ impl Original {
         self.describe(figures, &mut report).map(|()| report)
     }
 
+    /// The two-qubit gates that the report of a changed result has for its input.
+    pub(crate) fn two_qubit_given(&self) -> anyhow::Result<i64> {
+        let counts = self.given().counts()?;
+        Ok(self.given().with_misread_calls([counts; 2])[0].two_qubit)
+    }
+
     /// Puts the `figures` of a result into its `report`, with the counts of the input. A result that is
     /// unchanged is counted as its file has it, and so is its input, so that no gain is claimed.
     pub fn describe(&self, figures: Figures, report: &mut CircuitReport) -> anyhow::Result<()> {

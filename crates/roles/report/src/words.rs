@@ -150,9 +150,13 @@ impl Report {
         let all = || self.circuits.iter().filter_map(|it| it.estimated_success);
         let (least, most) = (all().reduce(f64::min)?, all().reduce(f64::max)?);
         let what = "estimated chance of success, by the map's error rates";
+        let shown = |chance: f64| match chance < 1e-3 {
+            true => format!("{chance:.2e}"),
+            false => format!("{:.2}%", 100.0 * chance),
+        };
         Some(match least < most {
-            true => format!("{what}: {least:.2e} to {most:.2e}"),
-            false => format!("{what}: {most:.2e}"),
+            true => format!("{what}: {} to {}", shown(least), shown(most)),
+            false => format!("{what}: {}", shown(most)),
         })
     }
 

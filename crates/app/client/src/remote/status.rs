@@ -194,7 +194,7 @@ impl CircuitStatus {
             state,
             owner: None,
             stored_on: Vec::new(),
-            two_qubit_before: circuit.first_cost().map(|it| it.two_qubit),
+            two_qubit_before: circuit.two_qubit_before(),
             two_qubit: circuit.cost().map(|it| it.two_qubit),
             error,
             fault: None,

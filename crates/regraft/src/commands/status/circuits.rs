@@ -104,9 +104,11 @@ fn circuit_row<'a>(
         &all,
         circuit.rounds.len() - usize::from(began_whole) + usize::from(circuit.split.is_some()),
     )?;
+    let given = (circuit.first_cost().zip(circuit.two_qubit_before()))
+        .map(|(first, two_qubit)| Cost { two_qubit, ..first });
     Some(CircuitRow {
         name: circuit.name.clone(),
-        input_cost: circuit.first_cost().or(row.input_cost).or(circuit.cost()),
+        input_cost: given.or(row.input_cost).or(circuit.cost()),
         best_cost: circuit.cost().or(row.best_cost),
         ..row
     })

@@ -91,10 +91,7 @@ pub fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 .iter()
                 .find(|it| matches!(it.try_exists(), Ok(false)));
             let (failure, cause) = match absent {
-                _ if files[0].is_dir() => (
-                    Failure::Unreadable,
-                    format!("cannot list {}", files[0].display()),
-                ),
+                _ if let Some(cause) = why_unreadable(files[0]) => (Failure::Unreadable, cause),
                 Some(path) => (Failure::Missing, format!("there is no {}", path.display())),
                 None => match verdict(rules, files, terms) {
                     Ok(Ok(valid)) => {
@@ -142,6 +139,16 @@ fn entries(inputs: &Path, out: &Path) -> anyhow::Result<Vec<Entry>> {
         }
     }
     Ok(entries)
+}
+
+/// Why an `input` cannot even be opened. It may stand for a folder that is closed.
+fn why_unreadable(input: &Path) -> Option<String> {
+    match input.metadata() {
+        Ok(it) => it
+            .is_dir()
+            .then(|| format!("cannot list {}", input.display())),
+        Err(cause) => Some(format!("cannot read {}: {cause}", input.display())),
+    }
 }
 
 /// The entries that wait, each with its place and its memory, and the memory that is free.

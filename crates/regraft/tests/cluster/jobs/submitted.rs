@@ -503,7 +503,7 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
             shown.len() >= bests && is_down_to(it, count)
         });
         assert!(
-            !String::from_utf8_lossy(&output.stderr).contains("WARN"),
+            !String::from_utf8_lossy(&output.stderr).contains("warning"),
             "{output:?}"
         );
         json(&output)

@@ -170,9 +170,10 @@ fn a_proof_that_is_too_large_for_the_memory_gives_a_cold_start() {
     let layers = "h q; t q;\n".repeat(1_500);
     desk.write(
         "in/a.qasm",
-        &format!("OPENQASM 2.0;\nqreg q[1000];\n{layers}"),
+        &format!("OPENQASM 2.0;\nqreg q[1000];\ncx q[0],q[1];\ncx q[0],q[1];\n{layers}"),
     );
-    desk.succeed("optimize in --out old --tries 0");
+    desk.succeed("optimize in --out old --tries 1");
+    assert_eq!(desk.report("old")["totals"]["two_qubit_after"], 0);
     desk.write(
         "in/a.qasm",
         &format!("{HEADER}cx q[0],q[1];\ncx q[0],q[1];\n"),

@@ -73,12 +73,18 @@ pub(super) enum Handover {
 
 impl Wire for Handover {}
 
+impl Handover {
+    fn in_note(note: &[u8]) -> Result<Self, regraft_circuit::codec::DecodeError> {
+        Self::from_bytes(Round::owners_part(note))
+    }
+}
+
 /// The layout that the owners of a circuit with these `rounds` have saved in its `files`, if they have.
 pub async fn stored_layout(
     files: &FileGroup,
     rounds: &[Round],
 ) -> anyhow::Result<Option<ChosenLayout>> {
-    let first = rounds.first().map(|it| Handover::from_bytes(&it.note));
+    let first = rounds.first().map(|it| Handover::in_note(&it.note));
     let Some(Handover::V1 {
         layout: Some(file), ..
     }) = first.transpose()?
@@ -90,7 +96,7 @@ pub async fn stored_layout(
 
 /// The library, without lemmas, that the owners of a circuit with these `rounds` have given it.
 pub fn stored_library(rounds: &[Round]) -> Option<LibraryId> {
-    let Handover::V1 { library, .. } = Handover::from_bytes(&rounds.first()?.note).ok()?;
+    let Handover::V1 { library, .. } = Handover::in_note(&rounds.first()?.note).ok()?;
     Some(LibraryId(library))
 }
 
@@ -99,7 +105,7 @@ impl Following {
     pub fn note_handover(&self, rounds: &[Round]) {
         let first = rounds
             .first()
-            .and_then(|it| Handover::from_bytes(&it.note).ok());
+            .and_then(|it| Handover::in_note(&it.note).ok());
         if let Some(Handover::V1 {
             carried,
             has_carried_layout,
@@ -115,7 +121,7 @@ impl Following {
 impl Claims {
     /// Those in the `note` of a circuit's first round.
     pub fn in_note(note: &[u8]) -> Option<Self> {
-        let Handover::V1 { claims, .. } = Handover::from_bytes(note).ok()?;
+        let Handover::V1 { claims, .. } = Handover::in_note(note).ok()?;
         Some(claims)
     }
 }
@@ -139,7 +145,7 @@ impl Dossier {
     /// What its first owner has left, if that has committed a round.
     pub fn handover(&self) -> anyhow::Result<Option<Handover>> {
         let first = self.brief.circuit.rounds.first();
-        Ok(first.map(|it| Handover::from_bytes(&it.note)).transpose()?)
+        Ok(first.map(|it| Handover::in_note(&it.note)).transpose()?)
     }
 }
 
@@ -349,6 +355,10 @@ impl Tenure {
             claims,
         }
         .to_bytes();
+        let note = match std::ptr::eq(original, original.given()) {
+            true => note,
+            false => Round::note_with_given(block_in_place(|| original.two_qubit_given())?, &note),
+        };
         Ok(Start::New {
             carried: carried.map(Box::new),
             rewrites,

@@ -102,7 +102,7 @@ pub(super) fn timeline(samples: &[Sample], Scale { of, unit, symbol }: Scale) ->
                 text x=(LEFT - 8.0) y=(y(tick)) dy="4" text-anchor="end" { (grouped(tick as i64)) }
             }
             @for tick in time.ticks() {
-                text x=(x(tick)) y=(HEIGHT - 6.0) text-anchor="middle" { ((tick * 1e6).round() / 1e6) " " (symbol) }
+                text x=(x(tick)) y=(HEIGHT - 6.0) text-anchor=(if time.share(tick) > 0.99 { "end" } else { "middle" }) { ((tick * 1e6).round() / 1e6) " " (symbol) }
             }
             path d=(path) {}
         }
