@@ -1,11 +1,13 @@
-# A postponed night ends without the gain of its `--from`
+# A postponed night ended without the gain of its `--from`
 
-**Found by** a model tester of the last fixes.
+**Found by** a model tester.
 
-**Symptom.** No node could stage a file until after the deadline of a job with `--from latest`. Once that was mended, the job ended final at the input's 1,615 gates, where the night before had 661. `fetch` exited with 1 and blamed busy machines. The next night started cold.
+**How it showed.** No node could stage a file until after the deadline. The job then ended final at the input's 1,615 gates, where the night before had 661.
 
-**Cause.** An owner that begins after the deadline has no time left for carrying, and `--from latest` then takes that job.
+**Cause.** Carrying had a share of the time that was left, which was none.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** An owner counts on at least half of the job's time for it, and after the deadline on all of it, and on 30 s at least.
 
-**Test.** None.
+**Cost.** A circuit that begins in the second half of its job can be final later than `--time`, by what carrying takes.
+
+**Tests.** `test_a_night_that_begins_after_its_deadline_has_the_gain_of_the_last`.

@@ -1,11 +1,11 @@
-# A subfolder behind a closed one is left out
+# A subfolder behind a closed one was left out
 
-**Found by** a model tester of the last fixes.
+**Found by** a model tester.
 
-**Symptom.** A subfolder of inputs lay in a folder of mode 644, as after `chmod -R 644`, or behind a link into a closed folder. `optimize` and `verify` left it out and exited with 0.
+**How it showed.** A subfolder of inputs lay in a folder of mode 644, or behind a link into a closed folder. `optimize` and `verify` left it out and exited with 0.
 
-**Cause.** The listing takes an entry that it cannot examine for no folder.
+**Cause.** The listing took an entry that it could not examine for no folder.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues), so no fix has confirmed the cause.
+**Fix.** A folder that cannot be entered fails as one that cannot be listed does, and so does a link whose target cannot be examined. A link to nothing is still left out, unless it is named like a circuit.
 
-**Test.** `test_known_issue_a_subfolder_behind_a_closed_one_is_left_out`, which is expected to fail.
+**Tests.** `so_does_one_behind_a_closed_folder`.

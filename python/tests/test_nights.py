@@ -4,6 +4,7 @@ import shutil
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -38,6 +39,10 @@ def night(cluster: Cluster, options: str, out: str, circuits: int) -> str:
     in_time(len(sound) == circuits, f"the results of {out}")
     in_time("ran out" not in warnings, "carrying")
     return warnings
+
+
+def has_no_parts(out: str) -> bool:
+    return not any(Path(out).glob("*.part"))
 
 
 def total(out: str, figure: str) -> int:
@@ -119,7 +124,7 @@ def test_fetch_short_of_memory_leaves_no_parts_and_no_old_report(
     for mib in range(190, 350, 30):
         shutil.copytree("old", out := f"out-{mib}")
         done = run(f"fetch {job} --cluster cluster/cluster.toml --out {out}", mib=mib, check=False)
-        assert within(30, lambda out=out: not any(Path(out).glob("*.part"))), done.stderr
+        assert within(30, partial(has_no_parts, out)), done.stderr
         is_new = Path(out, "b.proof").read_bytes() != Path("old/b.proof").read_bytes()
         assert not (is_new and reported(out) == reported("old")), done.stderr
 
@@ -136,7 +141,7 @@ def test_a_night_that_begins_after_its_deadline_has_the_gain_of_the_last(
         for node in cluster.nodes:
             (folder := Path("cluster", node, "staging")).mkdir(exist_ok=True)
             subprocess.run([*FULL_DISK.split(), folder], check=True)
-            cleanup.callback(subprocess.run, ["umount", "--lazy", folder], check=True)
+            cleanup.callback(partial(subprocess.check_call, ["umount", "--lazy", str(folder)]))
         job = submit(cluster, f"in --from monday --time 10s {options}")
         assert ask(cluster, f"wait {job}").code == 1
     assert within(100, lambda: listed(cluster, job).get("state") == "finished")
