@@ -22,6 +22,8 @@ from command_line import (
     write_line_map,
 )
 
+from regraft._program import program
+
 FULL_DISK = "mount -t tmpfs -o nr_inodes=1,mode=700 none"
 FREE = "--coupling line.map --layout free"
 
@@ -158,3 +160,17 @@ def test_jobs_counts_a_placed_input_before_routing(cluster: Cluster) -> None:
     in_time(said := listed(cluster, job).get("two_qubit_before"), "the circuit's start")
     in_time(results := [it for it in reported("out") if not it["fault"]], "the result")
     promise(said == results[0]["before"]["two_qubit"], (said, results[0]["before"]))
+
+
+def test_force_replaces_no_cheaper_result_while_control_is_away(cluster: Cluster) -> None:
+    run("generate --out in/a.qasm --gates 2000 --shape non-repeating")
+    run("optimize in --out out --threads 1 --tries 300k")
+    cheapest = reported("out")[0]["after"]["two_qubit"]
+    line = "optimize in --out out --force --time 12s --cluster cluster/cluster.toml"
+    with subprocess.Popen([program(), *line.split()], stderr=subprocess.PIPE, text=True) as client:
+        assert client.stderr is not None
+        in_time(any(it.startswith("job ") for it in client.stderr), "a job")
+        for node in list(cluster.nodes)[1:]:
+            cluster.kill(node)
+        client.communicate()
+    assert Path("out/a.qasm").read_text().count("\ncx ") <= cheapest

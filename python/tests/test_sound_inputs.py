@@ -123,3 +123,11 @@ def test_an_rzz_that_the_file_turns_round_may_be_alone_in_a_block(rules: str) ->
     write("a.qasm", [*STANDARD, *lines])
     run(f"optimize a.qasm {BRIEFLY} --rules {rules}")
     run("verify a.qasm out/a.qasm out/a.proof")
+
+
+def test_a_formula_need_have_no_value_at_small_arguments() -> None:
+    lines = ["input float t0;", "qubit[2] q;", "rz(sqrt(t0-1)/3) q[0];", *PAIR]
+    write("a.qasm", [*STANDARD, *lines])
+    run(f"optimize a.qasm {BRIEFLY}")
+    run("verify a.qasm out/a.qasm out/a.proof")
+    assert gain(reported("out")[0]) == 2

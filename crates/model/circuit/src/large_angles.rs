@@ -19,7 +19,7 @@ const HUGE: f64 = (1_u64 << 33) as f64;
 impl Real {
     /// Whether a sum with it is wrong once it is rounded to a float.
     pub fn is_huge(&self) -> bool {
-        self.approximate().abs() > HUGE
+        self.magnitude() > HUGE
     }
 
     /// Whether both its multiple of π and the rest are huge, as when whole turns are taken off a huge angle. An

@@ -20,11 +20,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use crate::definition::{Body, Definition, Origin};
+use crate::definition::{Body, Definition, OWN_SUFFIX, Origin, Wording};
 use crate::era::Era;
 use crate::expression::{Meaning, Names};
 use crate::keywords::is_built_in;
 use crate::lexer::{Cursor, Token};
+use crate::makeup::is_native_entangler;
 use crate::registers::Registers;
 use crate::runs::two_qubit_gates;
 use crate::scope::Scope;
@@ -143,15 +144,18 @@ impl Survey<'_, '_> {
             }
             is_at_a_gate = token == Token::At;
         }
-        let gate = gate.map(|gate| match &gate.body {
-            // A result renames such a gate, which then reads as the file's own.
-            Body::Alias { written, .. }
-                if written.is_for_a_device && cursor.era == Era::Current =>
+        let weight = |gate: &Arc<Definition>| match gate.worded(Wording::Own) {
+            // Its result knows it only by that name, and so not as the standard gate that it may be.
+            own if cursor.era == Era::Current
+                && own
+                    .name
+                    .strip_suffix(OWN_SUFFIX)
+                    .is_some_and(is_native_entangler) =>
             {
-                written
+                own.makeup.cx.min(2)
             }
-            _ => gate,
-        });
+            _ => weight(gate),
+        };
         (gate.filter(|_| is_fixed)).map_or(0, |it| weight(it).max(is_controlled.into()))
     }
 

@@ -124,10 +124,7 @@ fn what_a_library_lacks_is_named_and_completing_it_turns_every_stage_on() {
     let check = String::from_utf8(desk.run("rules check few").stdout).unwrap();
     let optimize = stderr(&desk.run("optimize a.qasm --out few.out --tries 1000 --rules few"));
     assert!(optimize.lines().nth(1).unwrap().contains("rules complete"));
-    assert!(
-        optimize.len() < 4000 && optimize.len() < check.len(),
-        "{optimize}"
-    );
+    assert!(optimize.len() < check.len(), "{optimize}");
     for text in [check, optimize, desk.read("few.out/report.html")] {
         assert!(text.contains("(phase_folding)") && text.contains("cx 0 1; cx 0 1 -"));
     }

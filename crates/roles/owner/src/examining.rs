@@ -47,9 +47,8 @@ impl Original {
             false => Form::Lowered,
         };
         (self.check_device(&result, form)).context("the cluster has made a mistake")?;
-        let held = &self.held;
         ensure!(
-            held.is_empty() || held.are_kept_in(&result.circuit, &self.sliced()),
+            self.has_its_held_gates_in(&result.circuit),
             refusal("has changed the gates that extract syndromes")
         );
         let reason = claimed.unchanged.or(objection);

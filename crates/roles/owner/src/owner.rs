@@ -46,6 +46,8 @@ use crate::line::{Line, PickedDiffs};
 use crate::track::{Period, Tracks};
 
 pub(crate) const RETRY: Duration = Duration::from_millis(250);
+/// How long after the cutoff an earlier job's gain may yet be saved and checked, since no search would find it again.
+const SAVING_CARRIED: Duration = Duration::from_secs(30);
 /// How long control is tried with new times.
 const RETIMING: Duration = Duration::from_secs(15);
 /// How long a round's last diffs are waited for, and a millisecond more for so many gates of a region.
@@ -247,7 +249,7 @@ impl Owner {
         }
     }
 
-    /// Has the circuit searched, and returns by the cutoff. It fails if the store refuses the circuit for
+    /// Has the circuit searched, and returns by the cutoff, or once what it carries is saved. It fails if the store refuses the circuit for
     /// good, and with a [`Refusal`] if this is no longer its owner.
     pub async fn search(&self, mut start: Start) -> anyhow::Result<()> {
         let (mut tracks, mut late) = (None, LateGain::new(self.unsettled.clone()));
@@ -259,9 +261,25 @@ impl Owner {
                 late.collect(&self.following, line, &picked);
             }
         }
+        let has_carried = matches!(
+            start,
+            Start::New {
+                carried: Some(_),
+                ..
+            }
+        );
+        let cutoff = async {
+            wait_for(self.mandate.moments.clone(), |it| it.cutoff).await;
+            let opening = async {
+                while has_carried && !self.searched.lock().is_open {
+                    sleep(RETRY / 10).await;
+                }
+            };
+            let _what_is_checked_stays = timeout(SAVING_CARRIED, opening).await;
+        };
         let outcome = tokio::select! {
             biased;
-            () = wait_for(self.mandate.moments.clone(), |it| it.cutoff) => Ok(()),
+            () = cutoff => Ok(()),
             outcome = self.run(start, &mut tracks, &mut late) => outcome,
         };
         late.stop().await;

@@ -44,6 +44,12 @@ impl Shown {
         Self { reported, ..self }
     }
 
+    /// The same, where control `is_silent` and may have more on record by now.
+    pub fn or_less_if(self, is_silent: bool) -> Self {
+        let is_partial = self.is_partial || is_silent;
+        Self { is_partial, ..self }
+    }
+
     fn least(self) -> Option<Cost> {
         self.reported.into_iter().chain(self.fetched).min()
     }

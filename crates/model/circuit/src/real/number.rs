@@ -234,7 +234,18 @@ impl Real {
     #[inline]
     pub fn is_finite(&self) -> bool {
         (self.rational.is_modest() && self.terms.iter().all(|(_, factor)| factor.is_modest()))
-            || self.approximate().abs() <= 1e300
+            || self.magnitude() <= 1e300
+    }
+
+    /// About how large it is. A formula may have no value at its symbols' samples, and then counts as 1.
+    pub(crate) fn magnitude(&self) -> f64 {
+        match self.approximate().abs() {
+            value if value.is_nan() && !self.is_constant() => {
+                let factors = self.terms.iter().map(|it| &it.1).chain([&self.rational]);
+                factors.map(|it| it.approximate().abs()).sum()
+            }
+            value => value,
+        }
     }
 
     /// Whether every numerator and denominator is within the limit on bits.

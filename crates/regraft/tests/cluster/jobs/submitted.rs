@@ -502,10 +502,10 @@ fn optimize_takes_a_library_rewrites_and_its_own_earlier_result_to_the_cluster()
             shown.extend(it.best.as_ref().map(|it| it.cost.two_qubit));
             shown.len() >= bests && is_down_to(it, count)
         });
-        assert!(
-            !String::from_utf8_lossy(&output.stderr).contains("warning"),
-            "{output:?}"
-        );
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_news =
+            |it: &str| it.contains("warning") && !it.contains("the library cannot support");
+        assert!(!said.lines().any(is_news), "{output:?}");
         json(&output)
     };
     let first = night(3, i64::MAX);

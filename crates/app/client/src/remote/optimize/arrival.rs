@@ -106,6 +106,7 @@ impl<'a> Race<'a> {
 
     pub fn shown(&self) -> Shown {
         Shown::of(Some(&self.progress().circuit), &self.notes.lock())
+            .or_less_if(self.run.following.is_silent())
     }
 
     pub async fn until(&self, holds: impl Fn(&Progress) -> bool) -> Progress {
