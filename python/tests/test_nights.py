@@ -146,7 +146,7 @@ def test_a_night_that_begins_after_its_deadline_has_the_gain_of_the_last(
             cleanup.callback(partial(subprocess.check_call, ["umount", "--lazy", str(folder)]))
         job = submit(cluster, f"in --from monday --time 10s {options}")
         assert ask(cluster, f"wait {job}").code == 1
-    assert within(100, lambda: listed(cluster, job).get("state") == "finished")
+    assert within(100, lambda: listed(cluster, job).get("circuits", {}).get("finished"))
     finish(cluster, job, "tuesday")
     first, second = (reported(it)[0]["after"]["two_qubit"] for it in ("monday", "tuesday"))
     assert second <= first

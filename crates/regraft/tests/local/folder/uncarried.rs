@@ -172,7 +172,7 @@ fn a_proof_that_is_too_large_for_the_memory_gives_a_cold_start() {
         "in/a.qasm",
         &format!("OPENQASM 2.0;\nqreg q[1000];\ncx q[0],q[1];\ncx q[0],q[1];\n{layers}"),
     );
-    desk.succeed("optimize in --out old --tries 10k");
+    desk.succeed("optimize in --out old --tries 1M");
     assert_eq!(desk.report("old")["totals"]["two_qubit_after"], 0);
     desk.write(
         "in/a.qasm",
