@@ -1,7 +1,7 @@
 """A pass manager sorts a loop by its wires, which need not hold a `store` behind a jump."""
 
 import pytest
-from qiskit import QuantumCircuit, transpile
+from qiskit import QuantumCircuit, generate_preset_pass_manager
 from qiskit.circuit.classical import expr
 from qiskit.transpiler import PassManager
 
@@ -34,7 +34,7 @@ def test_a_loop_whose_order_a_pass_manager_has_lost_is_refused() -> None:
     with pytest.raises(RegraftError, match="call the pass directly"):
         PassManager([own]).run(circuit)
     with pytest.raises(RegraftError, match="call the pass directly"):
-        transpile(circuit, optimization_method="regraft", optimization_level=1)
+        generate_preset_pass_manager(1, optimization_method="regraft").optimization.run(circuit)
     assert stores_last(own(circuit))
 
 
