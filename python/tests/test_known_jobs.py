@@ -2,7 +2,7 @@
 
 import pytest
 from checks.cluster import BOTH
-from clusters import ask, finish, listed, running, submit, within
+from clusters import ask, listed, running, submit, within
 from command_line import (
     gain,
     in_time,
@@ -37,7 +37,9 @@ def test_known_issue_the_latest_job_hides_the_gain_of_the_one_before() -> None:
     nights = {"monday": "all", "tuesday": "few --from latest", "wednesday": "all --from latest"}
     with running([BOTH] * 3) as cluster:
         for out, options in nights.items():
-            finish(cluster, submit(cluster, f"{options} --name nightly --time 4s"), out)
+            job = submit(cluster, f"{options} --name nightly --time 4s")
+            ask(cluster, f"wait {job}")
+            ask(cluster, f"fetch {job} --out {out}")
             in_time(reported(out) and all(map(gain, reported(out))), f"the gain of {out}")
     carried = {it["name"]: it["carried"] for it in reported("wednesday")}
     in_time(carried.get("a.qasm"), "carrying")
