@@ -186,6 +186,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
 - [A frozen owner held up the result](frozen-owner-held-up-the-result.md)
+- [`jobs` goes back for a moment after a recovery](jobs-goes-back-after-a-recovery.md)
 - [The diffs of a round that a recovery had lost counted in no result](lost-round-did-not-count.md)
 - [A circuit whose upload a recovery had lost failed, though it had diffs](lost-upload-failed-a-circuit.md)
 - [A recovery with no log of control could not read imported jobs](recovery-could-not-read-imported-jobs.md)
@@ -205,6 +206,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A killed `rules` or `generate` left hidden files for good](parts-of-killed-commands.md)
 - [After a recovery, a circuit with a final result counted as never sent](recovery-failed-a-final-result.md)
 - [A recovery forgets an imported group's spare](recovery-forgets-an-imported-spare.md)
+- [A recovery that lacks a circuit's pieces loses their gain](recovery-loses-pieces.md)
 - [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A repeated `submit --id` compared the wrong terms](repeated-submit-compared-the-wrong-terms.md)
 - [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)

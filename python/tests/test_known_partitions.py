@@ -109,7 +109,9 @@ def test_known_issue_fetch_names_no_fault_if_workers_cannot_reach_the_replicas()
         in_time(within(7, have_gained), "the first gain")
         status = cluster.client.status()
         leader = status.get("control", {}).get("leader")
-        apart = [it["name"] for it in status["circuits"] if leader not in it.get("replicas", [leader])]
+        apart = [
+            it["name"] for it in status["circuits"] if leader not in it.get("replicas", [leader])
+        ]
         in_time(leader and apart, "a circuit with no replica on the leader")
         cluster.partition(["n9"], cluster.others(["n9", leader]))
         ask(cluster, f"wait {job}")
