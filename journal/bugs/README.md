@@ -378,6 +378,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [Each job that was had back made the catalogue five times as long](undeleting-multiplied-the-catalogue.md)
 - [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
 - [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
+- [`verify` and `fetch` ended badly when short of memory](verify-and-fetch-short-of-memory.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 
 ### A wait had the wrong length
@@ -492,6 +493,7 @@ Signals, terminals, locks, clocks and process IDs.
 - [Two inputs whose names are not UTF-8 shared one result](names-not-utf8.md)
 - [One worker's clock moved the cluster's time, which purged jobs](one-clock-purged-jobs.md)
 - [A jump of the owner's clock ends a job](owners-clock-ends-a-job.md)
+- [A padded `.gz` was refused](padded-gzip-was-refused.md)
 - [Commands panicked if they could not start a thread](panic-without-a-thread.md)
 - [A node's `pid` file stayed empty after a full disk](pid-file-stayed-empty.md)
 - [An unread terminal, or a slow reader of the log, held a run past `--time`](readers-held-the-end.md)
@@ -499,6 +501,7 @@ Signals, terminals, locks, clocks and process IDs.
 - [A slow reader got half of the report](slow-reader-cut-off.md)
 - [A cancelled Slurm job lost all its gain](slurm-cancel-lost-the-gain.md)
 - [A slow reader on a socket got half of the report](socket-reader-cut-off.md)
+- [Results could not go to a subfolder on another disk](subfolder-on-another-disk.md)
 - [A library that could not be written whole stayed in place](truncated-library-stayed.md)
 - [A reader that never read blocked the program](unread-log-blocked.md)
 - [A log line that could not be written was a panic](unwritable-log.md)
@@ -519,6 +522,7 @@ The result was right by the specification, and its reader did not follow that.
 - [A kept definition lost its annotation](definition-lost-its-annotation.md)
 - [A kept Braket gate passed an integer to a copied one](float-factor-dropped.md)
 - [Huge angles in formulas and definitions are rounded otherwise](huge-angles-in-formulas.md)
+- [Huge angles still merged](huge-angles-still-merged.md)
 - [A huge `rzz` is folded by a rounded π](huge-rzz-is-folded-by-a-rounded-pi.md)
 - [Arguments lost their types on the way to Braket](integer-arguments.md)
 - [An inverse `u3` adds to a huge angle](inverse-u3-adds-to-a-huge-angle.md)
@@ -563,6 +567,7 @@ Scopes, definitions and names that clash.
 - [A subroutine was taken for a gate, and a variable for a constant](names-misread.md)
 - [A file was refused for a gate called `rz_custom`](own-gate-taken-for-renamed.md)
 - [A Braket file with its own `i` or `v` was refused](own-i-refused.md)
+- [Six kinds of its own result were refused](own-results-were-refused.md)
 - [A parameter with a gate's name cost the result](parameter-taken-for-a-gate.md)
 - [A long file was lowered differently on several threads](pieces-read-otherwise.md)
 - [Random circuits were held whole as codes](random-circuits-held-as-codes.md)
@@ -596,6 +601,7 @@ What the passes hand over and take back, which no proof covers.
 - [A parameter called λ, or one that cancels, made the Qiskit pass raise](parameter-clashed-with-a-template.md)
 - [The Qiskit pass raised KeyError on graph states](pass-braket-names.md)
 - [Each call of a pass left a job on the cluster](pass-leaves-jobs.md)
+- [A pass manager lost the order of a `store` and a `break`](pass-manager-lost-the-order-of-a-jump.md)
 - [The Qiskit pass hung on a few hundred parameters](pass-many-parameters.md)
 - [One Qiskit pass in two threads mixed their layouts](pass-mixed-layouts-of-threads.md)
 - [Both passes raised ValueError on pi times a parameter](pass-pi-times-parameter.md)
@@ -654,6 +660,7 @@ They were read from the lowered or routed gates, which no longer show them.
 - [Symmetric gates came back against the input's direction](symmetric-gates-turned.md)
 - [Codes lost their flags or their distance](syndromes-not-recognised.md)
 - [An unchanged result kept a `cz` against the map](unchanged-cz-against-the-map.md)
+- [A subroutine's own `cx` went against the map with no warning](unturned-gate-had-no-warning.md)
 
 ### Costs were counted in different gates
 
@@ -707,6 +714,7 @@ It passed what it should refuse, or set no limit on its work.
 - [A saved selection raised the T count of the best](selection-raised-t-count.md)
 - [A stand-in was not held to `--inputs` and `--coupling`](stand-in-ignored-the-users-files.md)
 - [A client's copy became final unchecked](unchecked-copy-became-final.md)
+- [`verify` accepted two kinds of wrong result of 0.3.0](verify-accepted-early-wrong-results.md)
 - [`verify` accepted a result that its readers take for another program](verify-ignored-what-readers-go-by.md)
 - [`verify` fell back on an old reading of the result](verify-read-a-result-the-old-way.md)
 - [`verify` looked at no written direction under a symmetric library](verify-skipped-directions-under-cz.md)
@@ -743,6 +751,7 @@ Overflows, quadratic time and plans that could not be proved.
 - [The sizes of mirror batches overflowed](mirror-sizes-overflowed.md)
 - [`--regions 2` on a circuit of one gate did not end early](more-regions-than-gates.md)
 - [Nodes did not route with the built-in library](nodes-did-not-route.md)
+- [One more turn of a repeated block lost the carried gain](one-more-repeat-lost-the-gain.md)
 - [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
 - [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
 - [A fractional power of zero was refused](power-of-zero.md)
@@ -769,21 +778,27 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A cheaper result on other pairs was replaced with no copy](cheaper-result-off-the-map.md)
 - [A cheaper result that verified was replaced by a worse one](cheaper-result-replaced.md)
 - [A run could keep its own checkpoint](checkpoint-kept.md)
+- [Deleting last night's job lost its gain](deleting-last-nights-job-lost-its-gain.md)
 - [Circuits that started cold without a word](displaced-proofs.md)
 - [An edit was lost once its folder had lost its attributes](edit-was-lost-with-the-seal.md)
-- [`optimize --force` without control replaces a cheaper result](forced-optimize-without-control.md)
+- [An edited `report.json` was replaced](edited-report-was-replaced.md)
+- [A fetched folder forgot what it had not carried](fetched-folder-forgot-its-from.md)
+- [A folder named `latest` hid the latest job](folder-named-latest-hid-the-job.md)
+- [`optimize --force` without control replaced a cheaper result](forced-optimize-without-control.md)
 - [A user's own report was replaced](foreign-report-replaced.md)
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
 - [A proof that would have served was passed over](good-proof-was-passed-over.md)
 - [A kept result did not suit the run's map](kept-result-did-not-suit-the-map.md)
 - [A rerun kept an earlier release's result with more T gates than its input](kept-result-had-more-t-gates.md)
 - [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
+- [`--from` dropped the layout of a file with blocks](layout-of-a-file-with-blocks-was-dropped.md)
 - [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
 - [A night that could not begin broke the chain of folders](missing-input-broke-the-chain.md)
 - [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
-- [A postponed night ends without the gain of its `--from`](postponed-night-ends-without-its-from.md)
+- [A night with other options forgot earlier gain](other-options-forgot-earlier-gain.md)
+- [A postponed night ended without the gain of its `--from`](postponed-night-ends-without-its-from.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
 - [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
@@ -810,7 +825,7 @@ It had stored less, or meant something else.
 - [`fetch` returned an earlier release's job that was not equal to its input](old-job-misread.md)
 - [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
 - [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
-- [`verify` refuses a right result of 0.4.0 with a huge `u3`](old-result-with-a-huge-u3-is-refused.md)
+- [`verify` refused a right result of 0.4.0 with a huge `u3`](old-result-with-a-huge-u3-is-refused.md)
 - [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
 - [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
 - [`verify` refused right results of earlier releases](right-old-results-refused.md)
@@ -848,11 +863,14 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A fresh best of a circuit in pieces was one piece's](fresh-best-was-one-piece.md)
 - [A batch that full disks kept out of the store exited 0](full-disks-no-fault.md)
 - [The report's gain was lost or counted twice at a takeover](gain-counts-lost.md)
+- [A circuit that cannot gain warned every night](gainless-circuit-warned-every-night.md)
 - [In a batch, a valid file with no header failed with a false syntax error](headerless-line-misread.md)
+- [`jobs` counted a placed input after routing](jobs-counted-after-routing.md)
 - [An older copy hid the fault that had prevented a search](late-copy-hid-a-fault.md)
 - [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
 - [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
 - [A node whose peers were all dead was ready, and full disks were being copied to](lone-node-was-ready.md)
+- [Messages that misled or were hard to read](messages-that-misled.md)
 - [Circuits that had moved and were never searched had no fault](moved-unsearched-exit-0.md)
 - [A placed input was reported with no new pairs](placed-input-has-no-new-pairs.md)
 - [Python hid refusals and warnings](python-hid-refusals-and-warnings.md)
@@ -868,7 +886,8 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
 - [`status` reported a loss while the holders were only away](status-reported-a-false-loss.md)
 - [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)
-- [A subfolder behind a closed one is left out](subfolder-behind-a-closed-one-is-left-out.md)
+- [A subfolder behind a closed one was left out](subfolder-behind-a-closed-one-is-left-out.md)
+- [The chance of success counted one turn of a loop](success-counted-one-turn.md)
 - [The count of tries stood still while workers searched](tries-stood-still.md)
 - [A subfolder that could not be listed passed](unlisted-subfolder-passed.md)
 - [A circuit that Ctrl-C kept from being sent was called stale](unsent-circuit-was-stale.md)

@@ -9,23 +9,10 @@ from pathlib import Path
 
 import pytest
 from checks.cluster import BOTH, STORES
-from clusters import ask, circuit, listed, running, submit, within, write_pairs
+from clusters import ask, circuit, listed, running, submit, within
 from command_line import gain, in_time, needs_root, promise, reported, run, unsteady_issue
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
-
-
-@unsteady_issue
-def test_known_issue_a_forced_optimize_without_control_replaces_a_cheaper_result() -> None:
-    write_pairs()
-    run("optimize a.qasm --out out --threads 1 --tries 1000")
-    with running([STORES] * 5) as cluster, ThreadPoolExecutor() as pool:
-        client = pool.submit(ask, cluster, "optimize a.qasm --out out --time 10s --force")
-        in_time(within(6, lambda: cluster.client.status()["circuits"]), "the job's start")
-        cluster.kill("n2", "n3", "n4")
-        in_time(not client.done(), "the deaths")
-    left = Path("out/a.qasm").read_text().count("cx ")
-    promise(left == 0, left)
 
 
 @unsteady_issue

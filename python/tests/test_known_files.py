@@ -1,7 +1,5 @@
 """Known issues of local runs: refusals, lost edits and false figures."""
 
-import os
-import random
 import subprocess
 
 import pytest
@@ -28,18 +26,6 @@ def succeeds(done: subprocess.CompletedProcess[str], refusal: str) -> None:
     """Any other refusal is not the known one."""
     assert done.returncode == 0 or refusal in done.stderr, done.stderr
     promise(done.returncode == 0, done.stderr)
-
-
-@unsteady_issue
-def test_known_issue_the_seconds_of_stages_are_not_processor_time() -> None:
-    run("generate --out in --circuits 8 --gates 40k")
-    core = random.choice(sorted(os.sched_getaffinity(0)))
-    line = f"{core} {program()} optimize in --out out --threads 8 --time 4s"
-    subprocess.run(["taskset", "--cpu-list", *line.split()], check=True, capture_output=True)
-    stages = sum(stage["seconds"] or 0 for it in reported("out") for stage in it["stages"].values())
-    search = sum(it["search_seconds"] or 0 for it in reported("out"))
-    in_time(search, "the search")
-    promise(stages < 1.5 * search, (stages, search))
 
 
 @known_issue
