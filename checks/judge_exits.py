@@ -9,6 +9,9 @@ from checks.record import Json
 MIDDLE = (0.4, 0.5)
 """The middle of the search lies between these shares of a job's time."""
 NO_WORKER = "no node that answers has a search thread"
+NOT_ARRIVED = "its result did not arrive in time; the job goes on, and `regraft fetch "
+FETCHING_SECONDS = 2
+"""A client needs the cluster for so long before its end."""
 
 
 def _lacked_majority(record: Evidence, result: Json, circuit: Json, since: float) -> bool:
@@ -24,6 +27,18 @@ def _lacked_majority(record: Evidence, result: Json, circuit: Json, since: float
     )
 
 
+def _ended_in_an_outage(record: Evidence, result: Json, circuit: Json) -> bool:
+    """Whether a blackout, or the loss of its majority, met the last moments of `optimize`."""
+    name = f"{result['job']}/{circuit['name']}"
+    if result["command"] != "optimize" or name not in record.replicas:
+        return False
+    losses = (each for each in record("window") if not record.has_majority(name, each))
+    return any(
+        outage["start"] < result["end"] < outage["end"] + FETCHING_SECONDS
+        for outage in (*record("blackout"), *losses)
+    )
+
+
 def only_a_lasting_loss_is_a_fault(record: Evidence) -> Iterator[Finding]:
     """A circuit that has moved to another group, or whose search was over, needs none."""
     for result in record("result"):
@@ -31,6 +46,8 @@ def only_a_lasting_loss_is_a_fault(record: Evidence) -> Iterator[Finding]:
             name, fault = circuit["name"], circuit.get("fault")
             if fault and NO_WORKER in fault and record("workers cut off", job=result["job"]):
                 yield f"{result['job']}/{name} had no worker within reach"
+            elif fault and NOT_ARRIVED in fault and _ended_in_an_outage(record, result, circuit):
+                yield f"{result['job']}/{name} was out of reach as its client ended"
             elif fault and not _lacked_majority(record, result, circuit, max(MIDDLE)):
                 yield Violation("results", f"{name} has a fault with no cause: {fault}", result)
             if not fault and _lacked_majority(record, result, circuit, min(MIDDLE)):

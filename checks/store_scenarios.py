@@ -1,6 +1,8 @@
 """Faults of the replicas, under a load of diffs and beside a real job."""
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from checks.client import Client
@@ -51,6 +53,15 @@ class Siege:
         self.cluster.client.wait_until_ready()
         self.load.wait_for_save()
 
+    @contextmanager
+    def blackout(self) -> Iterator[None]:
+        """Every node is dead meanwhile. The record has it last until they save again."""
+        start = self.trial.record.now()
+        self.cluster.kill(*self.cluster.nodes)
+        yield
+        self.recover(*self.cluster.nodes)
+        self.trial.record.add("blackout", start)
+
     def destroy_two(self, holders: list[str]) -> list[str]:
         victims = self.trial.chance.sample(sorted(holders), 2)
         self.cluster.kill(*victims)
@@ -83,14 +94,13 @@ def crashes(trial: Trial) -> None:
     cluster.roll_back(*old)
     siege.recover(*old)
 
-    cluster.kill(*cluster.nodes)
-    siege.recover(*cluster.nodes)
+    with siege.blackout():
+        pass
 
-    cluster.kill(*cluster.nodes)
-    wiped, damaged = siege.pick(2)
-    cluster.wipe(wiped)
-    cluster.damage(damaged)
-    siege.recover(*cluster.nodes)
+    with siege.blackout():
+        wiped, damaged = siege.pick(2)
+        cluster.wipe(wiped)
+        cluster.damage(damaged)
     if trial.full:
         siege.job.groups[0].wait_for_new_best()
     conclude(siege.load, siege.job)

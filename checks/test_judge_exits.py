@@ -3,7 +3,7 @@
 import pytest
 
 from checks.evidence import Evidence, Violation
-from checks.judge_exits import NO_WORKER, RULES
+from checks.judge_exits import NO_WORKER, NOT_ARRIVED, RULES
 from checks.test_judge import NODES, Doctoring, event
 
 NO_CAUSE = "x has a fault with no cause"
@@ -24,6 +24,7 @@ def violations(*doctorings: Doctoring) -> list[str]:
         event("result", 21, "result", start=2, **job, **ending),
         event("window", 22, "window", start=6, name="three unreachable", sides=[NODES[3:]]),
         event("workers cut off", 23, "workers", job="another"),
+        event("blackout", 5, "blackout", start=4),
     ]
     for doctoring in doctorings:
         doctoring.apply(events)
@@ -76,3 +77,12 @@ def test_a_lack_of_workers_is_a_cause_only_where_they_were_cut_off() -> None:
     for half in (cut_off, says_so):
         (found,) = violations(has_majority, half)
         assert NO_CAUSE in found
+
+
+@pytest.mark.parametrize("end", [18.9, 19.1])
+def test_a_blackout_is_a_cause_only_of_a_result_that_it_kept_from_its_client(end: float) -> None:
+    has_majority = DOCTORINGS["it kept its majority"]
+    blackout = Doctoring("blackout", "end", end, "")
+    says_so = Doctoring("result", "report.circuits.fault", NOT_ARRIVED, "")
+    assert bool(violations(has_majority, blackout, says_so)) == (end < 19)
+    assert violations(has_majority, blackout)

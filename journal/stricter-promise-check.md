@@ -28,3 +28,7 @@ Two of them needed a new rule. No rule compared a stale `fetch` with what had be
 ## Its own turn in CI
 
 The check ran beside a simulation on every core. There `crashes` failed on a tree that had passed before: a result "did not arrive in time". It now runs alone.
+
+I took that for starvation, which was only half of it. It failed so again on a busy machine, and both records show the same. The scenario's faults follow each other as fast as the cluster recovers, but its job ends after a fixed 20 s. On a slow machine the last blackout slid up to that end: all seven nodes were dead until 0.6 and 0.8 s before it. The client exited with 1 and named the `fetch` to run, as the manual says, and that `fetch` was final.
+
+So the judge was wrong, since it knew no cause of a fault but a lasting loss. It now accepts that one message if the circuit was out of reach in the client's last 2 s. The scenario's timing and workload are as they were, and the later `fetch` must still be final and no worse.
