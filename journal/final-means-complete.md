@@ -37,7 +37,19 @@ From 16 s before the end of a job, but not before its middle, an owner stores ea
 | A copy at the cutoff, if the closing is not over | Not built. It would hold up the final result by a whole writing, and an owner that freezes earlier leaves nothing. |
 | No report after the copy | Not built. A short job would show no progress for half of its time. |
 
+## What it costs
+
+24 circuits of 500,000 gates in all, for 30 s, on five nodes that shared four cores of a machine with a load of over 250. The runs took turns. The new program has other changes too.
+
+| | Two-qubit gates left, of 230,806 | Mean | Data folders, MiB |
+|---|---|---|---|
+| 0.4.0 | 118,648; 120,086; 116,140 | 118,291 | 115, 114, 145 |
+| With this | 116,615; 122,403; 116,873 | 118,630 | 194, 213, 230 |
+
+The means differ by 0.3% and single runs by 5%, so this rules out only a large loss. Every result was final on time. A job this short stores several copies, which take about 70% more disk. A cut circuit with a crowd of workers was not measured.
+
 ## Wrong guesses
 
+- The first version postponed a circuit as soon as control awaited holders. Its copy then lacked the last diffs that the survivors had, and a later `fetch` was better than what `optimize` had written.
 - The first version worked out the mark after the owner had turned back to its cheapest graph. That may be of an earlier round, which looked like a lost one.
 - A commit that the cutoff overtakes cannot be dropped: control may have it, and workers may have searched that round all along.

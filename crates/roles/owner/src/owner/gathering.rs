@@ -1,7 +1,7 @@
 //! Gathers all that a circuit's regions will ever have: each is halted, drained, weighed and checked. No clock ends
 //! that. It comes before each cut, and before the final result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +24,14 @@ const SILENCE: Duration = Duration::from_secs(2);
 /// A drain begins anew after this, since its deputy may have gone too.
 const DRAINING: Duration = Duration::from_secs(15);
 
-/// The regions that are gathered, each with the seats that it had by then.
-pub(super) type Gathered = Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>;
+/// How far the regions are gathered. Clones share that.
+#[derive(Clone, Default)]
+pub(super) struct Gathered {
+    /// Those that are, each with the seats that it had by then.
+    whole: Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>,
+    /// Those that are but for what absent holders may have.
+    level: Arc<Mutex<BTreeSet<GroupId>>>,
+}
 
 /// How most replicas of a group answer. Control takes some seconds to find that they do not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,7 +60,12 @@ async fn attendance(client: Client, id: GroupId) -> Attendance {
 
 impl Following {
     /// Gathers `region`, whose steward gets a deputy after so much `silence`. It fails only if this process cannot check it.
-    async fn gather(&self, region: &Region, silence: Duration) -> anyhow::Result<GroupSpec> {
+    async fn gather(
+        &self,
+        region: &Region,
+        silence: Duration,
+        gathered: &Gathered,
+    ) -> anyhow::Result<()> {
         let look = || async {
             match self.look(region).await {
                 Err(cause) if cause.is::<Error>() => Ok(Vouched::ByMinority),
@@ -77,8 +88,13 @@ impl Following {
                 drained = self.capacity.ask(drained) => drained,
                 cause = keep_up() => return Err(cause),
             };
-            if look().await? == Vouched::ByAll && drained == Ok(Vouched::ByAll) {
-                return Ok(seats);
+            match look().await?.min(drained.unwrap_or(Vouched::ByMinority)) {
+                Vouched::ByMinority => {}
+                Vouched::BySurvivors => _ = gathered.level.lock().insert(seats.id),
+                Vouched::ByAll => {
+                    gathered.whole.lock().insert(seats.id, seats);
+                    return Ok(());
+                }
             }
             sleep(RETRY).await;
         }
@@ -89,7 +105,7 @@ impl Owner {
     /// The regions that it follows and has yet to gather, unless they are gone.
     fn open_regions(&self) -> Vec<Arc<Region>> {
         let line = self.following.checked.line();
-        let (gathered, gone) = (self.gathered.lock(), self.following.gone.lock());
+        let (gathered, gone) = (self.gathered.whole.lock(), self.following.gone.lock());
         let is_open = |id| line.rounds > 0 && !gathered.contains_key(&id) && !gone.contains(&id);
         let open = (line.regions.iter()).filter(|it| it.group().is_some_and(is_open));
         open.cloned().collect()
@@ -108,7 +124,13 @@ impl Owner {
         own.chain(self.left_groups()).collect()
     }
 
-    /// The least of any of those groups, if there are any.
+    /// Whether it has all of its regions that the replicas have which are there.
+    pub(crate) fn is_level(&self) -> bool {
+        let is_level = |it: &Arc<Region>| self.gathered.level.lock().contains(&it.spec().id);
+        self.open_regions().iter().all(is_level)
+    }
+
+    /// The least of any ungathered group, if there are any.
     pub(crate) async fn attendance(&self) -> Option<Attendance> {
         let client = self.following.client_with(SILENCE);
         let all = (self.ungathered_groups().into_iter()).map(|it| attendance(client.clone(), it));
@@ -123,11 +145,7 @@ impl Owner {
         let silence = (left / 4).clamp(RETRY / 2, SILENCE);
         let gather = |region: Arc<Region>| {
             let (following, gathered) = (self.following.clone(), self.gathered.clone());
-            async move {
-                let seats = following.gather(&region, silence).await?;
-                gathered.lock().insert(seats.id, seats);
-                Ok(())
-            }
+            async move { following.gather(&region, silence, &gathered).await }
         };
         let all = Vec::from_iter(self.open_regions().into_iter().map(gather));
         side_by_side(all).await.into_iter().collect()
@@ -135,9 +153,10 @@ impl Owner {
 
     /// Asks control where `group` is, and takes it for ungathered if it has gone on elsewhere meanwhile.
     pub(crate) async fn confirm_seats(&self, group: GroupId) {
-        if self.gathered.lock().contains_key(&group) {
+        if self.gathered.whole.lock().contains_key(&group) {
             let seats = self.following.client.locate(group).await.ok();
-            (self.gathered.lock()).retain(|&id, it| id != group || Some(&*it) == seats.as_ref());
+            (self.gathered.whole.lock())
+                .retain(|&id, it| id != group || Some(&*it) == seats.as_ref());
         }
     }
 }

@@ -18,6 +18,8 @@ use crate::owner::Attendance;
 
 /// An overdue closing that checks nothing for this long is given back, and so many times the node's lag later.
 const STANDSTILL: (Duration, u32) = (Duration::from_secs(30), 20);
+/// A circuit is postponed with what the replicas have that are there, if they give that so soon after its search.
+const SURVIVORS_MS: u64 = 5_000;
 
 /// What an owner finds while it gathers.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +30,8 @@ pub(super) struct Findings {
     pub attendance: Option<Attendance>,
     /// The checked cost, and the steps of its proof.
     pub checked: (Cost, u64),
+    /// Whether that has all but what absent holders may have.
+    pub is_level: bool,
     pub has_copy: bool,
     pub lag: Duration,
 }
@@ -53,6 +57,7 @@ pub(super) enum Step {
 pub(super) struct Closing {
     /// What was checked when that last changed, and when.
     moved: Option<((Cost, u64), u64)>,
+    began_ms: Option<u64>,
     most_lag: Duration,
 }
 
@@ -65,7 +70,8 @@ impl Closing {
         let patience_ms = (STANDSTILL.0 + STANDSTILL.1 * self.most_lag).as_millis() as u64;
         let (is_due, is_awaited) = (now_ms >= due_ms, !found.awaited.is_empty());
         let are_away = is_awaited || found.attendance == Some(Attendance::Away);
-        if is_due && is_awaited {
+        let has_asked = now_ms >= *self.began_ms.get_or_insert(now_ms) + SURVIVORS_MS;
+        if is_due && is_awaited && (found.is_level || has_asked) {
             Step::Postpone(found.awaited)
         } else if !are_away && found.attendance == Some(Attendance::Stale) {
             Step::WriteUnvouched
@@ -88,6 +94,7 @@ mod tests {
     fn checked(steps: u64) -> Findings {
         Findings {
             checked: (Cost::ZERO, steps),
+            is_level: true,
             has_copy: true,
             ..Findings::default()
         }
@@ -125,5 +132,19 @@ mod tests {
         };
         assert_eq!(step(DUE_MS - 1, absent.clone()), store(true));
         assert_eq!(step(DUE_MS, absent), Step::Postpone(awaited));
+    }
+
+    #[test]
+    fn survivors_are_heard_before_a_circuit_is_postponed_but_not_for_ever() {
+        let (mut closing, awaited) = (Closing::default(), vec![GroupId([1; 16])]);
+        let absent = Findings {
+            awaited: awaited.clone(),
+            ..Findings::default()
+        };
+        let steps = [0, SURVIVORS_MS].map(|ms| closing.step(DUE_MS + ms, DUE_MS, absent.clone()));
+        assert_eq!(
+            steps,
+            [Step::Store { are_away: true }, Step::Postpone(awaited)]
+        );
     }
 }

@@ -134,6 +134,7 @@ impl Work {
             awaited,
             attendance,
             checked: (checked.cost(), checked.proof_writer.steps()),
+            is_level: self.owner.is_level(),
             has_copy: !self.saved.try_lock().is_ok_and(|it| it.is_none()),
             lag: self.following.capacity.lag(),
         })
