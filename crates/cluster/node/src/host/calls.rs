@@ -192,7 +192,19 @@ impl Host {
         group: &GroupHandle,
         request: &Request,
     ) -> Option<Result<Response, Error>> {
+        // Its halt may be on former holders alone.
+        let has_ended = || {
+            let tenure = group.tenure();
+            matches!(tenure.kind, Kind::Region(_))
+                && group.is_retired()
+                && crate::have_seats_moved(&tenure.generations)
+        };
         match request {
+            Request::Save(batch)
+                if batch.records.iter().any(|it| it.as_diff().is_some()) && has_ended() =>
+            {
+                Some(Err(Refusal::Halted.into()))
+            }
             Request::Save(batch) if self.must_refuse(batch) => Some(Err(Refusal::Busy.into())),
             Request::Best if group.may_have_lost_input() => {
                 Some(Ok(Response::Best(BestAnswer::default())))
