@@ -12,7 +12,7 @@ use regraft_circuit::limits::MAX_GATES;
 use regraft_files::{self as files, HiddenFolder, Staged};
 use regraft_owner::huge::{MAX_WHOLE_GATES, Piece, Row, lacks};
 use regraft_owner::{Limit, Lowered, Pair, Recipe, Target, lower};
-use regraft_report::{CircuitReport, Part, Report, Sample};
+use regraft_report::{CircuitReport, Part, Report, Sample, StopReason};
 use regraft_runtime::cpu::process_seconds;
 use regraft_runtime::task::{block_in_place, spawn_blocking};
 use regraft_runtime::time::Instant;
@@ -232,10 +232,13 @@ async fn see_through(
     }
     if let Some(first) = searched.failures.first() {
         let (name, failed) = (&input.name, searched.failures.len());
-        tracing::warn!(
-            "{failed} of the {count} pieces of {name} were not searched: {}",
-            first.error
-        );
+        let cause = &first.error;
+        if failed == count {
+            let fault = format!("none of its {count} pieces was searched: {cause}");
+            (report.stopped, report.fault) = (StopReason::Fault, Some(fault));
+        } else {
+            tracing::warn!("{failed} of the {count} pieces of {name} were not searched: {cause}");
+        }
     }
     Ok(Finished {
         report: part.circuit,

@@ -310,6 +310,9 @@ impl Splitting {
             report.fault = Some(loss.into());
         } else if self.lack.is_some() && report.diffs.chosen == 0 {
             (report.stopped, report.fault) = (StopReason::Fault, self.lack);
+        } else if report.had_no_time() && self.pieces.has_changed_owners.load(Relaxed) {
+            let fault = "none of its pieces was searched: their owners gave them back, or were lost, until no time was left";
+            (report.stopped, report.fault) = (StopReason::Fault, Some(fault.into()));
         } else {
             part.warnings
                 .extend(self.lack.map(|it| format!("{name}: {it}")));

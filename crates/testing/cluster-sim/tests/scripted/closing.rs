@@ -1,14 +1,17 @@
 //! No clock makes a result final, and the deadline needs neither that nor an owner.
 
 use anyhow::Result;
-use regraft_client::remote;
+use regraft_client::{Options, remote};
 use regraft_job::stored::{FileGroup, Notes};
+use regraft_owner::Limit;
 use regraft_runtime::time::Instant;
+use regraft_simulator::{Cut, World};
 use tokio::time::{sleep, sleep_until};
 
 use crate::absences::ending;
+use crate::owners::block_staging;
 use crate::pairs::{begin, cancel, expect_reported};
-use crate::script::{JOB, Script, run, seconds};
+use crate::script::{JOB, Script, run, seconds, standing};
 
 async fn deadline(script: &Script) -> Result<Instant> {
     let control = script.client.control();
@@ -117,7 +120,7 @@ fn a_result_is_not_final_for_as_long_as_no_steward_weighs_its_diffs() {
         cancel(&script, groups[0], &[0]).await?;
         sleep_until(deadline(&script).await?).await;
         assert!(script.fetch_now("due").await?.circuits[0].stale);
-        let job = remote::wait(&script.client, JOB, &crate::script::standing()).await?;
+        let job = remote::wait(&script.client, JOB, &standing()).await?;
         let cause = job.details.unwrap().remove(0).error.unwrap();
         assert!(cause.contains("do not weigh them"), "{cause}");
         plant(None);
@@ -147,6 +150,90 @@ fn a_stored_copy_that_is_false_does_not_become_the_final_result() {
         writer.result(0, &forged, regraft_circuit::Cost::ZERO, false);
         writer.save().await?;
         assert_eq!(crate::pairs::end(&script).await?, (38, false));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_region_that_has_ended_confirms_no_diff_in_a_successor_that_missed_its_halt() {
+    run(1, 9, async |script| {
+        let (script, groups) = begin(script, 1, 20.0).await?;
+        let (owner, leader) = (script.owner().await?, script.leader().await?);
+        let mut three = script.replicas(groups[0]).await?;
+        three.sort_by_key(|&it| (it != owner, it != leader));
+        let two = three.split_off(3);
+        let diff = crate::pairs::cancellation(&script, groups[0], 0).await?;
+        sleep(seconds(1.0)).await;
+        // A silent cut would deliver the halt when it heals.
+        let mut machines = Vec::new();
+        for node in 0..=script.nodes {
+            machines.push(script.order(node, |_, id| id).await);
+        }
+        for (&near, &far) in two
+            .iter()
+            .flat_map(|a| machines.iter().map(move |b| (a, b)))
+        {
+            if machines[near] != far {
+                let cut = move |world: &mut World, id| world.set_cut(id, far, Some(Cut::Rejecting));
+                script.order(near, cut).await;
+            }
+        }
+        script.until(|it| it.ending.is_some()).await;
+        script.part(&three);
+        sleep(seconds(60.0)).await;
+        let refusal = crate::pairs::save(&script, groups[0], &[diff]).await.err();
+        let refusal = refusal.map(|it| it.to_string()).unwrap_or_default();
+        assert!(refusal.contains("search has ended"), "{refusal:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn pieces_that_every_node_gives_back_until_the_deadline_are_a_fault() {
+    run(1, 5, async |script| {
+        let worker = script.nodes;
+        let mut paths = script
+            .order_all(|world, node, _| block_staging(world, node))
+            .await;
+        paths.push((script.order(worker, move |world, _| block_staging(world, worker))).await);
+        let recipe = regraft_owner::Recipe {
+            max_whole: Some(500),
+            ..Default::default()
+        };
+        script.submit_by(recipe, 20.0).await?;
+        sleep(seconds(22.0)).await;
+        paths.iter().try_for_each(std::fs::remove_file)?;
+        let result = ending(&script).await?;
+        assert!(result.fault.is_some(), "{result:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn without_control_even_a_forced_run_replaces_no_cheaper_result() {
+    run(1, 5, async |script| {
+        let first = script.optimize(10.0, 1).await?.circuits.remove(0);
+        let options = Options {
+            inputs: vec![script.path("a.qasm")],
+            out: script.path("out"),
+            recipe: Default::default(),
+            limit: Limit::Time(seconds(15.0)),
+            threads: 2,
+            from: None,
+            rewrites: None,
+            force: true,
+        };
+        script.set_paused(&[script.nodes], true);
+        let strike = async {
+            sleep(seconds(3.0)).await;
+            script.set_paused(&[0, 1, 2], true);
+        };
+        let forced = remote::optimize(&script.client, (options, Default::default()), standing());
+        let second = tokio::join!(forced, strike).0?.circuits.remove(0);
+        assert!(
+            second.kept && second.after.cost() == first.after.cost(),
+            "{second:?}"
+        );
         Ok(())
     });
 }

@@ -229,7 +229,7 @@ fn a_successor_does_not_wait_for_a_search_that_has_ended() {
 }
 
 /// Puts a file in the place of the folder in which `node` stages results, and returns its path.
-fn block_staging(world: &World, node: usize) -> PathBuf {
+pub fn block_staging(world: &World, node: usize) -> PathBuf {
     let path = (world.shared_folder()).join(format!("disks/n{node}/disk/data/staging"));
     let _only_an_owner_has_it = std::fs::remove_dir_all(&path);
     std::fs::write(&path, "").unwrap();

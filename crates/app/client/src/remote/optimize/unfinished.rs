@@ -202,7 +202,13 @@ impl Race<'_> {
         );
         let file = input.clone();
         let read = move || file.text().map(|text| (blake3::hash(&text), text));
-        let (hash, text) = (self.unless_stalled(async { spawn_blocking(read).await? })).await?;
+        let (hash, text) = match self
+            .unless_stalled(async { Ok(spawn_blocking(read).await?) })
+            .await?
+        {
+            Err(cause) if saved.is_some() => return stored().await.map_err(|_| cause),
+            read => read?,
+        };
         if (upload.texts[self.place].get()).is_none_or(|sent| hash == *sent) {
             return Ok(text);
         }
@@ -270,6 +276,11 @@ impl Race<'_> {
         let written = async {
             let made = run.collector.make(stand_in).await?;
             let recorded = self.record(&made, shown).await;
+            let shown = match run.following.is_silent() {
+                true => Shown::of(None, &self.notes.lock())
+                    .with_reported(self.progress().circuit.promised()),
+                false => shown,
+            };
             let writing = (run.collector).write(made, run.stop_reason(), (earlier, shown));
             let (mut part, name) = (writing.await?, &run.upload.inputs[place].name);
             (part.warnings).extend(recorded.err().map(|it| unrecorded(name, &it)));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -83,6 +83,8 @@ pub(super) struct Pieces {
     groups: Mutex<BTreeMap<usize, FileGroup>>,
     /// By their places, the endings that it has gone by without control.
     assumed: Mutex<BTreeMap<u32, Ending>>,
+    /// Whether any has had a second owner.
+    pub has_changed_owners: AtomicBool,
 }
 
 impl Pieces {
@@ -94,6 +96,7 @@ impl Pieces {
             added: watch::Sender::new(Added { places, is_closed }),
             groups: Mutex::default(),
             assumed: Mutex::default(),
+            has_changed_owners: AtomicBool::new(false),
         })
     }
 
@@ -302,6 +305,8 @@ impl Pieces {
 
     /// That of a `piece`, which has failed if it is long overdue and has never had an owner.
     fn ending_of(&self, piece: Circuit) -> Option<Ending> {
+        // Its ending raises its epoch too.
+        (self.has_changed_owners).fetch_or(piece.epoch > FIRST_EPOCH + 1, Relaxed);
         let due_ms = self.tenure.due_ms().min(piece.due_ms?);
         let is_unowned = piece.epoch < FIRST_EPOCH && due_ms + UNOWNED_MS < self.tenure.now_ms();
         (piece.ending)
