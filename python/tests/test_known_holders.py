@@ -31,8 +31,7 @@ def begin(cluster: Cluster, seconds: int) -> tuple[str, str, str]:
     return job, rows[0]["group"], str(owner)
 
 
-@unsteady_issue
-def test_known_issue_a_jump_of_the_owners_clock_ends_a_job() -> None:
+def test_a_jump_of_the_owners_clock_ends_no_job() -> None:
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
     if library is None:
         pytest.skip("it needs libfaketime")

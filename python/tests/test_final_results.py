@@ -1,4 +1,4 @@
-"""Known issues: bests and results that lack the gain of saved diffs."""
+"""Final results have the gain of all saved diffs."""
 
 import time
 
@@ -7,7 +7,7 @@ from checks.cluster import STORES, Cluster
 from checks.program import Stream
 from checks.record import Json
 from clusters import cancel, finish, listed, must, root_in, running, submit, within
-from command_line import in_time, promise, reported, unsteady_issue, write_circuit
+from command_line import in_time, promise, reported, write_circuit
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
@@ -35,8 +35,7 @@ def root_of(cluster: Cluster, qubits: int, gates: list[str]) -> str:
     return root_in("named/out/a.proof")
 
 
-@unsteady_issue
-def test_known_issue_diffs_that_are_saved_during_a_cut_are_left_out_unmarked() -> None:
+def test_diffs_that_are_saved_as_a_round_ends_are_in_the_result() -> None:
     """Blocks of four `cx` lose their middle pairs, and then, during the cut, their outer pairs."""
     blocks = 8000
     gates = [f"cx q[{q}],q[{q + 1}];" for q in range(blocks) for _ in range(4)]
@@ -70,11 +69,10 @@ def test_known_issue_diffs_that_are_saved_during_a_cut_are_left_out_unmarked() -
     in_time(results := reported("out"), "the result")
     (result,) = results
     missed = result["after"]["two_qubit"] - (3 * blocks - 2 * emptied - 2000)
-    promise(missed <= 0 or result["stale"] or result["incomplete"], missed)
+    promise(missed <= 0 or result["stale"], missed)
 
 
-@unsteady_issue
-def test_known_issue_final_results_of_a_crowded_job_are_incomplete() -> None:
+def test_no_final_result_of_a_crowded_job_is_incomplete() -> None:
     for number in range(600):
         gates = [
             f"cx q[0],q[1]; rz(0.{number + at}) q[0]; cx q[0],q[1]; h q[1];" for at in range(15)
