@@ -22,6 +22,8 @@ const SETTLING_MS: (u64, u64, u64) = (300, 70, 4_000);
 const SAVES: u64 = 5;
 /// So many round trips pass from an owner's first step until a worker has its first tile.
 const OPENING_TRIPS: u64 = 12;
+/// So many pass from the last diff until the regions are halted, weighed and checked, and control has been heard.
+const GATHERING_TRIPS: u64 = 12;
 /// However far the nodes are apart, one save counts for only one part in so many of the job's time.
 const SAVE_PART: u64 = 30;
 /// Likewise for a last review. One that takes longer costs only what it would have gained.
@@ -105,7 +107,8 @@ pub(super) fn times(loads: &[Load], cores: usize) -> Vec<[u64; 3]> {
         let settling_ms = reconnecting_ms / 2
             + SETTLING_MS.0
             + SETTLING_MS.2.min(load.job_ms / SETTLING_MS.1)
-            + saves_ms;
+            + saves_ms
+            + GATHERING_TRIPS * load.round_trip_ms;
         let core = taken_from.iter_mut().max().expect("a node has a core");
         *core = (load
             .aim_ms()
