@@ -7,7 +7,7 @@ import pytest
 from checks.cluster import STORES, Cluster
 from checks.record import Json
 from clusters import ask, listed, running, submit, within
-from command_line import in_time, promise, unsteady_issue, write_circuit
+from command_line import in_time, promise, write_circuit
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
