@@ -26,12 +26,17 @@ That leaves only one way forward, which is to be exact for more sets.
 
 ## What it does
 
-A *tangle* is a whole connected set of diffs that are unchosen, lose, add rotations, have a rival, or descend from such a one. It is found from the holders of gates and
+A *tangle* is a whole connected set of diffs that are unchosen and lead to gain, or that lose, add rotations, have a rival, or descend from such a one. It is found from the holders of gates and
 the claims on them, so a review reads no diff again for it. The diff with fewest neighbours goes first. Its table has only the choices that no conflict rules out, so a
 clique of *k* rivals takes *k* + 1 rows and not 2^*k*. A cycle becomes one more ban, and the tangle is solved again. Tangles are solved apart, and only if rotations then run short
 are they solved together, with each row keeping all outcomes that no other beats in both gain and rotations.
 
 The pass runs when a review would: once the group is quiet or halted, or a reader waits. A steward vouches for diffs only after it.
+
+## A first version was skipped in silence
+
+A tester, a model, saved the 99 rivals and then 200,000 unrelated diffs. The rivals left the pool before the group was quiet. The pass then did nothing, and no review was owed, since nothing had been frozen when they came.
+It now counts that as a doubt. The review would have given up too, because every unchosen diff counted against the limit below. Those that lead to no gain are now left out.
 
 ## Limits
 

@@ -1,9 +1,12 @@
 //! Tangles: whole sets of diffs whose choices bear on each other, however large.
 //!
 //! They are found from the holders of gates and the claims on them, so no shelved diff is read. A chosen diff that loses
-//! nothing, has no rival and descends from none that does is in no tangle, since it can always stay.
+//! nothing, has no rival and descends from none that does is in no tangle, since it can always stay. Nor is an unchosen
+//! one that leads to nothing of use.
 
-use regraft_circuit::Cost;
+use std::cmp::Reverse;
+
+use regraft_circuit::{Cost, NonClifford};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::allowance::by_kind;
@@ -33,11 +36,34 @@ fn spenders(pool: &Pool, gate: GateIx) -> impl Iterator<Item = DiffIx> {
     claims.filter(move |&it| Some(it) != chosen).chain(chosen)
 }
 
+/// The unchosen diffs that gain, save rotations or may break a cycle, and their unchosen ancestors.
+fn promising(pool: &Pool) -> FxHashSet<DiffIx> {
+    let breakers = pool.watchers.gates().flat_map(|it| pool.claims.get(it));
+    let (mut promising, mut others) = (FxHashSet::from_iter(breakers.copied()), Vec::new());
+    for (diff, it) in pool.summaries().filter(|it| it.1.fate != Fate::Chosen) {
+        match it.gain > Cost::ZERO || it.rotations_saved.exceeds(NonClifford::default()) {
+            true => _ = promising.insert(diff),
+            false => others.push(Reverse((it.arrival, diff))),
+        }
+    }
+    others.sort_unstable();
+    for Reverse((_, diff)) in others {
+        let mut children = pool.made(diff).flat_map(|it| pool.claims.get(it));
+        if children.any(|it| promising.contains(it)) {
+            promising.insert(diff);
+        }
+    }
+    promising
+}
+
 impl Tangle {
     /// All of a pool that has closed no choice, smallest first. `None` if there is too much of them.
     pub fn all(pool: &Pool) -> Option<Vec<Tangle>> {
         let (mut whole, mut rivals, mut links) = (Tangle::default(), FxHashSet::default(), 0);
-        for (diff, summary) in pool.summaries() {
+        let promising = promising(pool);
+        let counts = |diff: &DiffIx| promising.contains(diff) || !pool.is_open(*diff);
+        let spenders = |gate| spenders(pool, gate).filter(counts);
+        for (diff, summary) in pool.summaries().filter(|it| counts(&it.0)) {
             let adds_rotations = by_kind(summary.rotations_saved).iter().any(|&it| it < 0);
             if summary.fate != Fate::Chosen || summary.gain < Cost::ZERO || adds_rotations {
                 whole.place_of(diff)?;
@@ -45,11 +71,11 @@ impl Tangle {
         }
         let mut places = Vec::new();
         for gate in pool.claims.gates() {
-            if spenders(pool, gate).nth(1).is_none() {
+            if spenders(gate).nth(1).is_none() {
                 continue;
             }
             places.clear();
-            for diff in spenders(pool, gate) {
+            for diff in spenders(gate) {
                 places.push(whole.place_of(diff)?);
             }
             if !rivals.contains(&places) {
@@ -60,7 +86,7 @@ impl Tangle {
         whole.rivals.extend(rivals);
         let mut parent = 0;
         while let Some(&diff) = whole.members.get(parent as usize) {
-            let mut children = Vec::from_iter(pool.made(diff).flat_map(|it| spenders(pool, it)));
+            let mut children = Vec::from_iter(pool.made(diff).flat_map(spenders));
             children.sort_unstable();
             children.dedup();
             links += children.len();

@@ -35,10 +35,12 @@ impl Extractor {
     }
 
     /// Makes the best choice in every tangle that is narrow enough, reading [shelved](Self::with_shelf) diffs from
-    /// `archive`. It changes nothing once some diff is frozen or forgotten.
+    /// `archive`. Once some diff is frozen or forgotten, it can only count a [doubt](crate::Stats::doubtful).
     pub fn untangle(&mut self, archive: Archive) {
-        if self.is_tangled && !self.pool.has_closed_choices {
-            self.reading(archive, Self::untangle_with);
+        match (self.is_tangled, self.pool.has_closed_choices) {
+            (true, false) => self.reading(archive, Self::untangle_with),
+            (true, true) => self.doubt(),
+            (false, _) => {}
         }
         self.is_tangled = false;
     }

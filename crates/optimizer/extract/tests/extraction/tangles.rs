@@ -60,6 +60,37 @@ fn a_long_run_of_rivals_gives_its_least_cost_in_any_order() {
     }
 }
 
+/// A run of rivals in an unlucky order, and then so many `others` that gain nothing.
+fn rivals_before(others: usize) -> (Snapshot, Vec<Placed>) {
+    let root = wire(&vec![S; 100 + 2 * others]);
+    let mut diffs =
+        Vec::from_iter((root.ids[..100].windows(2)).map(|it| replace(it, &[S; 2], &[S])));
+    diffs.shuffle(&mut SmallRng::seed_from_u64(1));
+    let idle = replace(&root.ids[..2], &[S; 2], &[S; 2]).rewrite;
+    let others = root.ids[100..].chunks(2);
+    diffs.extend(others.map(|it| Placed::new(idle.clone(), it.into(), Vec::new())));
+    (root, diffs)
+}
+
+#[test]
+fn a_tangle_that_has_left_the_pool_unsolved_is_a_doubt() {
+    let (root, diffs) = rivals_before(2_000);
+    let mut extractor = Extractor::new(library().clone(), root, None, 0).with_pool_bytes(1 << 17);
+    for some in diffs.chunks(99) {
+        extractor.offer_all(some.into());
+        extractor.solve();
+    }
+    assert_eq!(extractor.stats().doubtful, 0);
+    extractor.untangle(&mut |_| None);
+    assert!(extractor.stats().doubtful > 0);
+}
+
+#[test]
+fn any_number_of_diffs_that_lead_to_no_gain_leave_a_tangle_solvable() {
+    let (root, diffs) = rivals_before(140_000);
+    assert_eq!(gates_left(&root, &diffs), root.ids.len() as i64 - 50);
+}
+
 /// One diff frees T gates, and each of many others spends a few for a gain of its own: a knapsack problem.
 #[test]
 fn many_rivals_for_spare_t_gates_give_their_least_cost_in_any_order() {
