@@ -24,6 +24,9 @@ The true size binds even after the deadline. So a circuit whose replicas never f
 Only circuits of a lower priority are suspended, and only if that makes the urgent one fit. Those without a round go first, and then the largest. One that is about to end is left to do so.
 Until the urgent circuits have their owners, no lower priority gets any. It costs a suspended circuit its unconfirmed harvests, and one more check of its gain.
 
+My first version kept only a sum for the replicas that owners had yet to place. On five real nodes an urgent circuit of 500,000 gates was then admitted seven times and never searched. Each time a suspended
+circuit fitted the sum, resumed, and took the room on one node. A measured size is now kept on each node, and no lower priority begins until those replicas are placed.
+
 ## Libraries
 
 Any worker may load the library of any circuit that is searched, so a library is counted once, against every node. The client tells control its ID and size: 2 MiB, and 16 times its text.

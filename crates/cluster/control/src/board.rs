@@ -226,7 +226,7 @@ impl Board {
 impl State {
     /// What a worker must know of a [posted](Posting) `region`, unless it has ended.
     pub fn opening(&self, region: GroupId) -> Option<Opening> {
-        let group = self.groups().get(&region)?;
+        let group = self.groups().get(&region).filter(|it| it.is_searched())?;
         let Kind::Region(place) = group.kind else {
             return None;
         };

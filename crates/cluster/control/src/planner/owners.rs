@@ -217,7 +217,7 @@ impl Decisions {
         let mut nodes = candidates(state, planner);
         nodes.retain(|it| !planner.spared.contains(&it.id) && !planner.has_ended(it.id, now_ms));
         let (steady, has_nodes) = (SteadyRoom::of(state, &nodes), !nodes.is_empty());
-        let mut room = Room::of(state, &nodes, now_ms);
+        let mut room = Room::of(state, &mut nodes, now_ms);
         let priority = |it: &Vacancy| state.jobs()[&it.fence.circuit.job].submission.priority;
         for peers in vacancies.chunk_by(|a, b| priority(a) == priority(b)) {
             let mut waiting = Vec::new();

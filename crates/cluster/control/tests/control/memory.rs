@@ -117,12 +117,39 @@ fn an_urgent_job_has_just_enough_others_suspended_and_they_go_on_after_it() {
         .filter(|&&it| !is_searched(&fleet, it))
         .count();
     assert!((1..=3).contains(&suspended), "{suspended}");
+    let closed = groups
+        .iter()
+        .filter(|&&it| fleet.state.opening(it).is_none());
+    assert_eq!(closed.count(), suspended);
     assert_eq!(owned(&fleet, &night).len(), searched.len() - suspended);
 
     finish(&mut fleet, urgent[0]);
     fleet.wait(1_000);
     assert_eq!(owned(&fleet, &night), searched);
     assert!(groups.iter().all(|&it| is_searched(&fleet, it)));
+}
+
+#[test]
+fn nothing_takes_the_room_that_measured_replicas_were_waiting_for() {
+    for priority in [0, 9] {
+        let mut fleet = fleet(5);
+        let (large, old) = (job(&mut fleet, priority, &[190]), job(&mut fleet, 0, &[1]));
+        fleet.step();
+        open(&mut fleet, old[0], 50);
+        let size = UnplacedRound {
+            largest_bytes: 200 * MIB,
+            all_bytes: 200 * MIB,
+        };
+        (fleet.run(Command::AwaitRoom(fleet.fence(large[0]), size))).unwrap();
+        (fleet.run(Command::Suspend(fleet.fence(old[0])))).unwrap();
+        (fleet.run(Command::Assign(fleet.fence(large[0]), NodeId(0)))).unwrap();
+        let new = job(&mut fleet, 0, &[20]);
+        fleet.wait(2_000);
+        assert!(priority == 0 || owned(&fleet, &new).is_empty());
+        open(&mut fleet, large[0], 200);
+        fleet.step();
+        assert_eq!(owned(&fleet, &new), new);
+    }
 }
 
 #[test]

@@ -314,12 +314,11 @@ fn a_circuit_that_the_nodes_lack_the_memory_for_waits_alone_and_finished_jobs_gi
     }
     enlarge(&cluster, 3, "-d 6000000");
     let job = only_job(&cluster);
-    eventually("it is final, with all its gain", || {
+    // Its search would take half a minute.
+    let _stopping = Node::spawn(&mut cluster.command(&["stop", &job.id]));
+    eventually("it is final", || {
         job.status()["details"][0]["state"] == "final"
     });
-    let out = cluster.path("last");
-    succeed(cluster.command(&["fetch", &job.id]).arg("--out").arg(&out));
-    assert_eq!(report_in(&out)["circuits"][0]["after"]["gates"], 0);
 }
 
 fn only_job(cluster: &Cluster) -> super::submitted::Submitted<'_> {

@@ -67,6 +67,8 @@ pub(super) struct Claim {
     replica_bytes: u64,
     /// Whether they have those seats already.
     is_seated: bool,
+    /// If not, and an owner has measured them: what each of a group's nodes must keep free.
+    kept_bytes: u64,
 }
 
 impl Claim {
@@ -84,9 +86,14 @@ pub(super) struct Room<'a> {
     now_ms: u64,
     /// How many seats a group has.
     seats: usize,
+    /// Whether there are more storing nodes than that.
+    has_spare_nodes: bool,
     usual_node_bytes: u64,
     /// For the replicas that owners have yet to place.
     promised_bytes: u64,
+    /// The highest priority of a circuit whose replicas were refused once, and are about to be placed. Groups are
+    /// placed as they come, so no lower one begins meanwhile.
+    placing_priority: Option<i32>,
     /// The bytes of each library in use, and how many circuits have it.
     libraries: BTreeMap<[u8; 16], (u64, usize)>,
     /// How many circuits have an owner, other than for pieces.
@@ -117,7 +124,8 @@ fn seats_of<'a>(groups: impl Iterator<Item = &'a Group>) -> BTreeMap<NodeId, u64
 }
 
 impl<'a> Room<'a> {
-    pub fn of(state: &'a State, nodes: &[Candidate], now_ms: u64) -> Self {
+    /// Takes from the `nodes` what is kept free for replicas.
+    pub fn of(state: &'a State, nodes: &mut [Candidate], now_ms: u64) -> Self {
         let storing = nodes.iter().filter(|it| it.stores());
         let mut sizes = Vec::from_iter(storing.map(|it| it.memory_bytes));
         sizes.sort_unstable();
@@ -125,16 +133,46 @@ impl<'a> Room<'a> {
             state,
             now_ms,
             seats: sizes.len().min(MAX_REPLICAS),
+            has_spare_nodes: sizes.len() > MAX_REPLICAS,
             usual_node_bytes: sizes.get(sizes.len() / 2).copied().unwrap_or(u64::MAX),
             promised_bytes: 0,
+            placing_priority: None,
             libraries: BTreeMap::new(),
             searched: 0,
         };
         for (id, circuit) in owned(state) {
-            room.promised_bytes += room.unplaced_bytes(id, circuit);
+            let kept_bytes = room
+                .first_round(id, circuit)
+                .map_or(0, |it| room.kept_bytes(it));
+            room.promise(room.unplaced_bytes(id, circuit), kept_bytes, nodes);
             room.count(id, circuit, 1);
         }
         room
+    }
+
+    /// What each of a group's nodes needs for a first round of this `size`, if that `is_measured`.
+    fn kept_bytes(&self, (size, is_measured): (UnplacedRound, bool)) -> u64 {
+        match (is_measured, self.has_spare_nodes) {
+            (false, _) => 0,
+            (true, true) => size.largest_bytes,
+            (true, false) => size.all_bytes,
+        }
+    }
+
+    /// Sets `bytes` aside for replicas, and of those `kept_bytes` on each of the roomiest nodes. A sum alone would let the
+    /// next owner take the room of one seat.
+    fn promise(&mut self, mut bytes: u64, kept_bytes: u64, nodes: &mut [Candidate]) {
+        let kept_bytes = kept_bytes.min(bytes / self.seats.max(1) as u64);
+        if kept_bytes > 0 {
+            let mut storing = Vec::from_iter(nodes.iter_mut().filter(|it| it.stores()));
+            storing.sort_by_key(|it| Reverse(it.free_bytes));
+            for node in storing.into_iter().take(self.seats) {
+                let taken_bytes = kept_bytes.min(node.free_bytes);
+                node.free_bytes -= taken_bytes;
+                bytes -= taken_bytes;
+            }
+        }
+        self.promised_bytes += bytes;
     }
 
     fn time_left_ms(&self, id: CircuitId, circuit: &Circuit) -> u64 {
@@ -175,6 +213,9 @@ impl<'a> Room<'a> {
 
     /// Notes that a circuit has so many `more` owners.
     fn count(&mut self, id: CircuitId, circuit: &Circuit, more: isize) {
+        if more > 0 && matches!(self.first_round(id, circuit), Some((_, true))) {
+            self.placing_priority = self.placing_priority.max(Some(priority(self.state, id)));
+        }
         if circuit.split.is_none() {
             self.searched = self.searched.saturating_add_signed(more);
         }
@@ -200,13 +241,13 @@ impl<'a> Room<'a> {
         if let Some((size, is_measured)) = self.first_round(id, circuit) {
             claim.replica_bytes = self.seats as u64 * size.all_bytes;
             (shown_bytes, is_binding) = (size.all_bytes, is_measured || self.searched > 0);
-            let roomy = storing().filter(|it| it.free_bytes >= size.largest_bytes);
+            let kept_bytes = self.kept_bytes((size, is_measured));
+            let roomy = storing().filter(|it| it.free_bytes >= kept_bytes);
+            claim.kept_bytes = kept_bytes;
             match roomy.clone().take(self.seats + 1).count() {
                 count if count < self.seats => return Err(Holdup::NoRoomForReplicas(shown_bytes)),
                 count if count > self.seats || !is_measured => {}
-                _ => claim
-                    .seats
-                    .extend(roomy.map(|it| (it.id, size.largest_bytes))),
+                _ => claim.seats.extend(roomy.map(|it| (it.id, kept_bytes))),
             }
         } else if self.time_left_ms(id, circuit) > 0 {
             claim.seats = seats_of(self.state.regions_in(id, Stage::Retired));
@@ -219,6 +260,9 @@ impl<'a> Room<'a> {
         if !is_binding {
             claim.seats.clear();
             return Ok(claim);
+        }
+        if Some(priority(self.state, id)) < self.placing_priority {
+            return Err(Holdup::NoRoomForReplicas(shown_bytes));
         }
         let bytes = owner_bytes(circuit);
         let has_seat = |it: &Candidate| claim.seats.get(&it.id) <= Some(&it.free_bytes);
@@ -258,7 +302,7 @@ impl<'a> Room<'a> {
             self.count(id, circuit, 1);
         }
         if !claim.is_seated {
-            return self.promised_bytes += claim.replica_bytes;
+            return self.promise(claim.replica_bytes, claim.kept_bytes, nodes);
         }
         for node in nodes.iter_mut().filter(|_| !claim.seats.is_empty()) {
             let bytes = claim.seats.get(&node.id).copied().unwrap_or(0);
