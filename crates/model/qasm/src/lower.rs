@@ -198,7 +198,9 @@ impl Template {
     /// Whether a call on some qubits is kept for its `arguments`. Readers take a huge one for the nearest float, which
     /// is another angle, so nothing may be done with its exact value.
     fn keeps_for_a_huge_angle(&mut self, arguments: &[Real]) -> bool {
-        let has_one = arguments.iter().any(Real::is_huge);
+        // A large multiple of a symbol need not be large, and no step adds to it. But a definition with several may.
+        let is_huge = |it: &Real| it.is_huge() && (it.is_constant() || arguments.len() > 1);
+        let has_one = arguments.iter().any(is_huge);
         self.has_a_huge_call |= has_one;
         has_one && !self.opens_huge_calls
     }
