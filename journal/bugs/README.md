@@ -20,7 +20,7 @@ Replicas that only add to a set had to agree on an end, a round or a place. Cont
 - [Deaths in turn added up](deaths-in-turn-added-up.md)
 - [A deletion during a partition stopped a sound node](deletion-in-a-partition-stopped-a-node.md)
 - [A deposed owner's old copy passed for the best](deposed-owner-gave-an-old-copy.md)
-- [A region that has ended confirms diffs again](ended-region-saves-again.md)
+- [An ended region confirmed diffs again](ended-region-saved-again.md)
 - [`fetch` failed after a move while the old group was away](fetch-after-move.md)
 - [A fetch in the moment that its job ended could beat the final result](fetch-raced-the-end-of-its-job.md)
 - [`fetch` went back during a takeover](fetch-went-back-during-a-takeover.md)
@@ -389,6 +389,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A dropped copy kept restarted nodes from being ready](dropped-copy-kept-nodes-unready.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
+- [A circuit with one dead and two stale replicas never ends](partly-stale-region-never-ends.md)
 - [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
 - [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
@@ -784,7 +785,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [An edited `report.json` was replaced](edited-report-was-replaced.md)
 - [A fetched folder forgot what it had not carried](fetched-folder-forgot-its-from.md)
 - [A folder named `latest` hid the latest job](folder-named-latest-hid-the-job.md)
-- [`optimize --force` without control replaced a cheaper result](forced-optimize-without-control.md)
+- [`optimize --force` without control replaced a cheaper result](forced-run-replaced-a-cheaper-result.md)
 - [A user's own report was replaced](foreign-report-replaced.md)
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
 - [A proof that would have served was passed over](good-proof-was-passed-over.md)

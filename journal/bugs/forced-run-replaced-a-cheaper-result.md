@@ -8,4 +8,4 @@
 
 **Fix.** While control is silent, a stand-in's result replaces no cheaper one, as in `fetch`. A file that cannot be read gives way to the text that was sent.
 
-**Test.** `without_control_even_a_forced_run_replaces_no_cheaper_result` (scripted).
+**Tests.** `without_control_even_a_forced_run_replaces_no_cheaper_result` (scripted), and `test_force_replaces_no_cheaper_result_while_control_is_away`.

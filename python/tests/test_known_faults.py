@@ -2,15 +2,14 @@
 
 import gzip
 import shutil
-import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from checks.cluster import BOTH, STORES
-from clusters import ask, circuit, listed, running, submit, within
-from command_line import gain, in_time, needs_root, promise, reported, run, unsteady_issue
+from clusters import ask, circuit, listed, running, submit, within, write_pairs
+from command_line import in_time, promise, reported, run, unsteady_issue
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
@@ -51,23 +50,19 @@ def test_known_issue_the_running_circuit_of_a_job_that_control_has_lost_ends_sta
 
 
 @unsteady_issue
-@needs_root
-def test_known_issue_declined_pieces_blame_the_time() -> None:
-    """No node can stage a file until after the deadline."""
-    run("generate --out a.qasm --gates 60k")
-    with running([BOTH] * 3) as cluster:
-        with ExitStack() as broken:
-            for node in cluster.nodes:
-                folder = cluster.file(node, "staging")
-                folder.mkdir(exist_ok=True)
-                subprocess.run(
-                    ["mount", "-t", "tmpfs", "-o", "size=50m,nr_inodes=1,mode=700", "none", folder],
-                    check=True,
-                )
-                broken.callback(subprocess.run, ["umount", "--lazy", str(folder)])
-            job = submit(cluster, "a.qasm --time 6s --max-whole 20k")
-            is_postponed = within(25, lambda: circuit(cluster, job).get("state") == "postponed")
-            in_time(is_postponed, "the postponement")
-        in_time(within(25, lambda: circuit(cluster, job).get("state") == "final"), "the end")
-        done = ask(cluster, f"fetch {job} --out out")
-    promise(done.code != 0 or gain(reported("out")[0]) > 0, done.stderr)
+def test_known_issue_a_partly_stale_region_is_never_final() -> None:
+    """One replica is dead, and two others restart together."""
+    write_pairs()
+    with running([STORES] * 5) as cluster:
+        job = submit(cluster, "a.qasm --time 14s --regions 1")
+        in_time(within(5, lambda: cluster.client.status()["circuits"]), "the job's start")
+        in_time(owner := circuit(cluster, job).get("owner"), "an owner")
+        dead, *again = cluster.others([str(owner)])[:3]
+        cluster.kill(dead)
+        time.sleep(1)
+        cluster.kill(*again)
+        cluster.start(*again)
+        in_time(within(8, lambda: listed(cluster, job).get("seconds_left")), "the restart")
+        has_ended = within(35, lambda: listed(cluster, job).get("state") == "finished")
+        seen = circuit(cluster, job)
+    promise(has_ended, seen)

@@ -63,21 +63,6 @@ def test_known_issue_a_deposed_owner_with_most_files_gives_an_old_copy() -> None
 
 
 @unsteady_issue
-def test_known_issue_an_ended_region_saves_again() -> None:
-    """Two replicas miss the region's halt, and come back as the other three are cut off."""
-    with running([STORES] * 9, namespaces=True, repair_after="5s") as cluster:
-        pairs = begin(cluster, 6)
-        two = [it for it in pairs.replicas if it != pairs.details["owner"]][-2:]
-        time.sleep(max(0, listed(cluster, pairs.job).get("seconds_left", 0) - 3))
-        cut_off(cluster, two)
-        has_ended = within(15, lambda: circuit(cluster, pairs.job).get("state") == "final")
-        in_time(has_ended, "the job's end")
-        cut_off(cluster, [it for it in pairs.replicas if it not in two])
-        saves = within(20, lambda: "saved" in outcomes(cluster, pairs.group, pairs.root, range(1)))
-    promise(not saves, "a diff is confirmed after the result was final")
-
-
-@unsteady_issue
 def test_known_issue_three_former_holders_confirm_a_save() -> None:
     with running([STORES] * 9, namespaces=True, repair_after="3s") as cluster:
         write_pairs()
