@@ -278,7 +278,8 @@ mod planted {
 
     #[test]
     fn a_steward_that_drops_its_selections_is_caught() {
-        is_caught(Bug::DropSelections, &[], 0, "never improved");
+        // No result is final before its diffs are weighed, so the job waits.
+        is_caught(Bug::DropSelections, &[], 0, r#""job0": "its end""#);
     }
 
     #[test]
