@@ -8,6 +8,8 @@
 
 **Fix.** One rule: a call with an angle above 2^33 is a fence, as it is written, and no step may make such an angle. The translation for a target reduces an angle by whole turns first, as the passes do elsewhere.
 
+A first version also made a fence of a large multiple of a symbol, which an existing test caught. Those still merge.
+
 **Cost.** No gate passes such a call, and it is not put into a device's gates.
 
 **Tests.** `python/tests/test_huge_angles.py`.
