@@ -14,7 +14,9 @@ The example for Kubernetes now mounts the host's `/dev/shm`, as the manual asks.
 
 **No old disk is trusted by this.** The rules of the start-up check are as they were, and so is their model. In that model no disk is ever known to be a copy, and a log that matches its mark counts as intact. A folder after `chown` is now just such a disk.
 
-**Left.** A `chown` to another user still counts as a reboot, since each user has a folder of marks.
+**Left.** At round trips of 0.7 s the tester's script still fails, in two of four answers, and the first guess at its cause was only a part. By reading, the leader then truly lapses: openraft has one heartbeat in flight, and counts its lease of 1.4 s from when that was sent. It also takes no command while that has run out. A longer lease would slow every failover, and was not tried. See `test_known_issue_control_loses_its_leader_at_round_trips_of_700_ms`. The fix is tested with a client that is a round trip of 1 s away.
+
+A `chown` to another user still counts as a reboot, since each user has a folder of marks.
 
 **Cost.** Each voter looks at its mark once a second, and before each write.
 

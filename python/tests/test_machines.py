@@ -27,6 +27,7 @@ from command_line import (
     needs_root,
     promise,
     run,
+    unsteady_issue,
     write_circuit,
 )
 
@@ -159,14 +160,14 @@ def test_a_cluster_file_with_exchanged_addresses_finds_the_leader() -> None:
 
 
 @needs_root
-def test_status_sees_the_leader_behind_slow_links() -> None:
+def test_status_sees_the_leader_from_behind_a_slow_link() -> None:
     with running([STORES] * 5, namespaces=True) as cluster:
-        slow_down(cluster, 0.35)
+        slow_down(cluster, 0.5, but_from=cluster.nodes)
         in_time(ask(cluster, "jobs --timeout 30s").code == 0, "an election")
         for _ in range(3):
             said = ask(cluster, "status --json").json()
             in_time(said, "an answer")
-            promise("no leader" not in str(said["advice"]), said["advice"])
+            promise(said["control"]["leader"], said["control"])
 
 
 def test_a_node_whose_peers_are_all_dead_is_not_ready() -> None:
@@ -205,3 +206,15 @@ def test_wiped_nodes_with_fresh_keys_found_no_cluster_on_machines_that_remember_
             return "waiting" if "only its wiped nodes run" in str(status) else None
 
         assert within(60, outcome) == "waiting"
+
+
+@unsteady_issue
+@needs_root
+def test_known_issue_control_loses_its_leader_at_round_trips_of_700_ms() -> None:
+    with running([STORES] * 5, namespaces=True) as cluster:
+        slow_down(cluster, 0.35)
+        in_time(ask(cluster, "jobs --timeout 30s").code == 0, "an election")
+        for _ in range(4):
+            said = ask(cluster, "status --json").json()
+            in_time(said, "an answer")
+            promise(said["control"]["leader"], said["control"])

@@ -85,10 +85,10 @@ impl Survey {
         let began = Instant::now();
         let grace = Duration::from_millis(regraft_job::link::cluster_grace_ms(client));
         let patience = async {
-            let waiting = LEADER_PATIENCE + grace;
+            let waiting = (LEADER_PATIENCE + grace).min(client.patience());
             let greeting = timeout(waiting, greeting_time(client, &cluster)).await;
             let far = greeting.map_or(Duration::ZERO, |it| GREETINGS * it);
-            sleep_until(began + (waiting + far).min(client.patience())).await
+            sleep_until(began + waiting + far).await
         };
         let overview = tokio::select! {
             biased;
