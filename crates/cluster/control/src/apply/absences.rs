@@ -71,7 +71,7 @@ impl State {
     }
 
     /// Whether a user has removed `node`, or has given it up.
-    pub(super) fn is_written_off(&self, node: NodeId) -> bool {
+    pub(crate) fn is_written_off(&self, node: NodeId) -> bool {
         self.tables.additions.absences.given_up.contains(&node) || self.is_removed(node)
     }
 

@@ -134,6 +134,9 @@ pub(super) fn plan(
                 .jobs()
                 .get(&group.job)
                 .is_some_and(|it| it.finished_ms.is_none());
+            // A circuit would wait for this successor, though a user has said that it is to wait for those no longer.
+            let is_dead =
+                |node, span_ms| is_dead(node, span_ms) || is_running && state.is_written_off(node);
             if has_lost_majority((group, is_running), (repair_after_ms, now_ms), is_dead) {
                 wants.push((serving, Want::Successor, !group.is_searched(), id, 0));
             }

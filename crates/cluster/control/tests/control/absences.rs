@@ -185,3 +185,18 @@ fn five_holders_that_are_removed_with_their_seats_are_not_awaited() {
     assert!(matches!(absence(&fleet, id, group), Some(Absence::Gone(_))));
     assert!(is_owned(&fleet, id));
 }
+
+#[test]
+fn an_ended_region_goes_on_at_once_without_holders_that_are_given_up() {
+    let mut fleet = Fleet::new(15, 0);
+    let (id, ended) = searched(&mut fleet, None);
+    let next = fleet.place(id.job, Some(0), MIB).unwrap();
+    let commit = Command::CommitRound(fleet.fence(id), round(&[ended], &[next]));
+    fleet.run(commit).unwrap();
+    let away = fleet.nodes_of(ended)[..3].to_vec();
+    fleet.silent.extend(&away);
+    fleet.propose(away.iter().map(|&it| Command::GiveUp(it, 1)).collect());
+    fleet.wait(10_000);
+    let absence = absence(&fleet, id, ended);
+    assert!(matches!(absence, Some(Absence::Lost(_))), "{absence:?}");
+}
