@@ -44,6 +44,8 @@ pub enum Note {
     Draft(u32, Box<Draft>),
     /// The job has this name, and is kept for so many milliseconds once it has finished.
     Terms(Option<String>, Option<u64>),
+    /// It is searched in pieces, and its owner is about to report so many two-qubit gates.
+    Reported(u32, i64),
 }
 
 impl Wire for Note {}
@@ -180,7 +182,7 @@ impl Notes {
             Note::Terms(name, keep_ms) => {
                 keep_least(&mut self.terms, (name, keep_ms), Clone::clone)
             }
-            Note::Working { .. } | Note::Gains(..) | Note::Draft(..) => {}
+            Note::Working { .. } | Note::Gains(..) | Note::Draft(..) | Note::Reported(..) => {}
             // There are two of a number only if control has been restored.
             Note::Round(place, number, round) => {
                 let rounds = &mut self.at(place).rounds;

@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use regraft_control::{Brief, Command, Fence, FoundGroup, Kind, Round, Seated, Stage};
+use regraft_circuit::Cost;
+use regraft_control::{Best, Brief, Command, Fence, FoundGroup, Kind, Round, Seated, Stage};
 use regraft_job::stored::{Draft, DraftedGroup, FileGroup, Note};
 use regraft_node::{Client, NodeName, replica_bytes};
 use regraft_runtime::sync::Mutex;
@@ -71,6 +72,7 @@ impl Owner {
 }
 
 /// Commits the rounds in `notes` that a recovery has taken from the circuit of `brief`. Tells whether there were any.
+/// Of a circuit in pieces it commits the [best](lost_best) instead.
 ///
 /// An owner drafts a number only if control has no such round. So the latest draft is the one that was committed, if
 /// any was. One since the last recovery was not, or control would have it.
@@ -81,6 +83,9 @@ pub(crate) async fn reinstate_rounds(
     notes: Vec<Note>,
 ) -> bool {
     let circuit = &brief.circuit;
+    if let Some(best) = lost_best(fence, brief, &notes) {
+        return commit(client, Command::Improve(fence, best)).await.is_ok();
+    }
     let input = circuit.input.map(|it| it.files.manifest);
     let drafts = notes.into_iter().filter_map(|note| match note {
         Note::Draft(place, draft) if place == fence.circuit.place || circuit.parent.is_some() => {
@@ -100,6 +105,24 @@ pub(crate) async fn reinstate_rounds(
         rounds += 1;
     }
     rounds > known
+}
+
+/// The best that was reported of a circuit in pieces, if control has lost that. Lost pieces are cut and searched anew,
+/// so this is what keeps a worse result from being final. It promises nothing of the other gates.
+fn lost_best(fence: Fence, brief: &Brief, notes: &[Note]) -> Option<Best> {
+    let costs = notes.iter().filter_map(|note| match *note {
+        Note::Reported(place, two_qubit) if place == fence.circuit.place => {
+            Some(Cost::new(two_qubit, u32::MAX.into()))
+        }
+        _ => None,
+    });
+    let is_lost = |cost: &Cost| brief.circuit.promised().is_none_or(|it| *cost < it);
+    costs.min().filter(is_lost).map(|cost| Best {
+        cost,
+        rounds: 0,
+        picks: Vec::new(),
+        steps: 0,
+    })
 }
 
 fn reinstatement(fence: Fence, draft: Draft) -> Command {

@@ -1,8 +1,10 @@
 //! Control is recovered from a log that lacks some of a running circuit's rounds. No worker searches.
 
+use std::cell::Cell;
 use std::ffi::OsStr;
 
 use anyhow::{Result, ensure};
+use regraft_client::remote;
 use regraft_owner::Recipe;
 use regraft_simulator::Image;
 use tokio::time::sleep;
@@ -72,6 +74,48 @@ fn the_diffs_of_a_round_count_though_a_recovery_has_lost_it() {
 #[test]
 fn so_do_those_of_a_group_whose_placing_it_has_lost_too() {
     lose_first_round(1);
+}
+
+/// Whether a result in pieces is marked, and whether it is as good as was shown.
+fn lose_pieces() -> (bool, bool) {
+    thread_local!(static OUTCOME: Cell<(bool, bool)> = const { Cell::new((false, false)) });
+    run(1, 5, async |script| {
+        let laggard = (script.leader().await? + 1) % script.nodes;
+        let cut = async {
+            let control = script.client.control();
+            while !(control.job(JOB).await).is_ok_and(|it| it.1.circuits[0].input.is_some()) {
+                sleep(seconds(0.001)).await;
+            }
+            script.cut(&[laggard], &Vec::from_iter(0..script.nodes));
+            Ok(())
+        };
+        let recipe = Recipe {
+            max_whole: Some(500),
+            ..Recipe::default()
+        };
+        tokio::try_join!(script.submit_by(recipe, TIME_S), cut)?;
+        let shown = script.gained().await.cost().unwrap().two_qubit;
+        script.kill(script.nodes);
+        recover_from(&script, laggard).await?;
+        sleep(seconds(10.0)).await;
+        remote::stop(&script.client, JOB).await?;
+        let result = script.fetch().await?.circuits.remove(0);
+        OUTCOME.set((result.stale, result.after.two_qubit <= shown));
+        Ok(())
+    });
+    OUTCOME.get()
+}
+
+#[test]
+fn a_result_is_stale_if_a_recovery_has_lost_the_pieces_of_a_better_one() {
+    let (is_marked, is_as_shown) = lose_pieces();
+    assert!(is_marked || is_as_shown);
+}
+
+#[test]
+#[should_panic(expected = "their gain is left out")]
+fn known_issue_pieces_that_a_recovery_has_lost_are_left_out_of_the_result() {
+    assert!(lose_pieces().1, "their gain is left out");
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Trail {
         }
     }
 
-    /// Saves what is new of the `pieces` that control has at these `places`.
+    /// Saves what is new of the `pieces` that control has at these `places`, before their gain is reported.
     pub async fn extend(&mut self, places: &[u32], pieces: &[Circuit]) -> anyhow::Result<()> {
         let mut notes = Vec::new();
         for (number, (&place, piece)) in zip(places, pieces).enumerate() {
@@ -56,6 +56,9 @@ impl Trail {
             ..self.split
         };
         notes.extend((split != self.split).then(|| Note::Split(self.place, split.clone())));
+        let gains = (pieces.iter()).filter_map(|it| Some(it.first_cost()? - it.cost()?));
+        let left = split.cost - gains.sum();
+        notes.push(Note::Reported(self.place, left.two_qubit));
         for some in notes.chunks(NOTES_AT_ONCE) {
             let mut writer = self.files.writer();
             some.iter().for_each(|it| writer.note(it.clone()));
