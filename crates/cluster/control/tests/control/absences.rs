@@ -195,6 +195,9 @@ fn an_ended_region_goes_on_at_once_without_holders_that_are_given_up() {
     fleet.run(commit).unwrap();
     let away = fleet.nodes_of(ended)[..3].to_vec();
     fleet.silent.extend(&away);
+    fleet.wait(25_000);
+    let awaited = absence(&fleet, id, ended);
+    assert!(matches!(awaited, Some(Absence::Awaited(_))), "{awaited:?}");
     fleet.propose(away.iter().map(|&it| Command::GiveUp(it, 1)).collect());
     fleet.wait(10_000);
     let absence = absence(&fleet, id, ended);
