@@ -55,13 +55,12 @@ def running(
         yield cluster
 
 
-def slow_down(cluster: Cluster, seconds: float, *, but_from: Iterable[str] = ()) -> None:
-    """Restarts nodes that have namespaces. Calls to them then take so much longer each way."""
+def slow_down(cluster: Cluster, seconds: float) -> None:
+    """Restarts nodes that have namespaces. All calls to them then take so much longer each way."""
     relay = [sys.executable, str(Path(__file__).with_name("relay.py"))]
-    callers = "".join(f"ip saddr != {cluster.address(it)} " for it in but_from)
     rules = (
         "add table ip slow; add chain ip slow calls { type nat hook prerouting priority -100; };"
-        f"add rule ip slow calls {callers}tcp dport {FIRST_PORT} redirect to :{FIRST_PORT + 1}"
+        f"add rule ip slow calls tcp dport {FIRST_PORT} redirect to :{FIRST_PORT + 1}"
     )
     cleanup = cluster.client.cleanup
     for node in cluster.nodes:

@@ -14,29 +14,14 @@ use regraft_control::{Job, JobSummary, Kind, Node, Refusal, Seated, Seating, Sta
 use regraft_controller::{Link, Overview};
 use regraft_node::{Client, Cluster, Error, GroupStatus, NodeName};
 use regraft_store::GroupId;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
 use super::results::lost_results;
 use super::samples::Samples;
 
 /// Longer than an election.
 const LEADER_PATIENCE: Duration = Duration::from_millis(3_500);
-/// The way to the leader takes as long as so many greetings: of a voter, of the leader, and the leader's own round.
-const GREETINGS: u32 = 3;
-const GREETED_NODES: usize = 5;
 const JOBS_AT_ONCE: usize = 32;
-
-/// How long the first of a few listed nodes takes to connect and answer. It is zero if none does.
-async fn greeting_time(client: &Client, cluster: &Cluster) -> Duration {
-    let (began, few) = (Instant::now(), cluster.members().iter().take(GREETED_NODES));
-    let mut pings = stream::FuturesUnordered::from_iter(few.map(|it| client.ping(&it.name)));
-    while let Some(outcome) = pings.next().await {
-        if outcome.is_ok() {
-            return began.elapsed();
-        }
-    }
-    Duration::ZERO
-}
 
 /// One node.
 pub struct Sighting {
@@ -82,19 +67,13 @@ pub struct Survey {
 impl Survey {
     pub async fn take(client: &Client, is_thorough: bool) -> anyhow::Result<Self> {
         let cluster = client.cluster().context("there is no cluster")?;
-        let began = Instant::now();
         let grace = Duration::from_millis(regraft_job::link::cluster_grace_ms(client));
-        let patience = async {
-            let waiting = (LEADER_PATIENCE + grace).min(client.patience());
-            let greeting = timeout(waiting, greeting_time(client, &cluster)).await;
-            let far = greeting.map_or(Duration::ZERO, |it| GREETINGS * it);
-            sleep_until(began + waiting + far).await
-        };
-        let overview = tokio::select! {
-            biased;
-            overview = client.overview() => overview.ok(),
-            () = patience => None,
-        };
+        let overview = timeout(
+            (LEADER_PATIENCE + grace).min(client.patience()),
+            client.overview(),
+        )
+        .await;
+        let overview = overview.ok().and_then(Result::ok);
         let departed = overview.iter().flat_map(|it| &it.departed);
         let departed = BTreeSet::from_iter(departed.map(String::as_str));
         let sight = async |(name, address, member): (NodeName, _, Option<_>)| {
