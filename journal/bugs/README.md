@@ -206,7 +206,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A killed `rules` or `generate` left hidden files for good](parts-of-killed-commands.md)
 - [After a recovery, a circuit with a final result counted as never sent](recovery-failed-a-final-result.md)
 - [A recovery forgets an imported group's spare](recovery-forgets-an-imported-spare.md)
-- [A recovery that lacks a circuit's pieces loses their gain](recovery-loses-pieces.md)
+- [A recovery lost a circuit's pieces, and its result was final all the same](recovery-lost-the-pieces.md)
 - [Carried gain that the nodes had not taken beat later fresh reads](refused-carried-gain-beat-fresh-reads.md)
 - [A repeated `submit --id` compared the wrong terms](repeated-submit-compared-the-wrong-terms.md)
 - [A repeated `submit --id` was refused as another input](repeated-submit-was-refused.md)
@@ -388,6 +388,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [A clock made results final](a-clock-made-results-final.md)
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A dropped copy kept restarted nodes from being ready](dropped-copy-kept-nodes-unready.md)
+- [After a recovery, a circuit waited for the nodes that were given up](ended-round-waited-for-given-up-nodes.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
 - [A circuit with one dead and two stale replicas never ends](partly-stale-region-never-ends.md)
 - [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
@@ -480,6 +481,7 @@ Signals, terminals, locks, clocks and process IDs.
 
 - [Four wrong assumptions about the outside](assumptions-about-the-outside.md)
 - [A machine whose clock had fallen back to 1970 was shut out](clock-at-1970.md)
+- [A link to nothing among the inputs is left out](dangling-link-is-left-out.md)
 - [`cluster down` killed an unrelated process](down-kills-a-stranger.md)
 - [`store export` left its scratch folder on a signal](export-left-scratch.md)
 - [Ctrl-C killed `fetch` outright](fetch-killed-by-signal.md)
@@ -560,6 +562,7 @@ Scopes, definitions and names that clash.
 - [A gate under two modifiers got no result](definitions-reordered.md)
 - [Loops in gates and Qibo's gates were refused, and tequila refuses sums](exports-were-refused.md)
 - [Two kept calls of different gates became calls of one](fences-of-one-text.md)
+- [A formula was taken for too large](formula-was-taken-for-too-large.md)
 - [Harmless names were refused](harmless-names-refused.md)
 - [The names in a kept definition captured the file's own](invented-names-captured.md)
 - [A later definition changed an earlier call](later-definition.md)

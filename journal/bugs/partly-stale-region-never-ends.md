@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `attendance` calls a region stale only if the first three replicas that answer are all stale. With two of each kind, the owner waits for a fresh read that needs three.
 
+After the same fault a circuit in regions is never cut again, since a cut needs every region to be vouched for by all. In a job of 80 s that left 1,118 and 1,156 `cx` against 1,092 and 1,107, which is within the noise.
+
 **Fix.** None yet: it is [open](../../README.md#known-issues).
 
 **Test.** `known_issue_a_partly_stale_region_is_never_final`, which is expected to fail.

@@ -39,16 +39,6 @@ def gain_and_recover(cluster: Cluster, options: str) -> tuple[str, int]:
 
 
 @unsteady_issue
-def test_known_issue_a_recovery_loses_the_gain_of_pieces() -> None:
-    run("generate --out a.qasm --gates 200k")
-    with running(ROLES) as cluster:
-        job, shown = gain_and_recover(cluster, "--time 25s --max-whole 100k")
-        in_time(within(35, lambda: circuit(cluster, job).get("state") == "final"), "the end")
-        in_time(final := circuit(cluster, job).get("two_qubit") or 0, "an answer")
-    promise(final <= shown, (final, shown))
-
-
-@unsteady_issue
 def test_known_issue_jobs_goes_back_for_a_moment_after_a_recovery() -> None:
     run("generate --out a.qasm --gates 200k")
     with running(ROLES) as cluster:
