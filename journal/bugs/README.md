@@ -71,6 +71,7 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [Four intact replicas never saved, and a wiped one counted at its second start](empty-disk-misjudged.md)
 - [An empty selection became a cut circuit's best](empty-group-beats-rounds.md)
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
+- [`fetch` misses a copy that was fetched on the other side of a partition](fetch-misses-a-copy.md)
 - [A result was final without the diffs of absent holders](final-without-absent-holders.md)
 - [A firewall around a steward stopped work, or moved the role back and forth](firewall-between-replicas.md)
 - [Three former holders still confirm saves](former-holders-confirm-saves.md)

@@ -9,7 +9,7 @@ from checks.cluster import SEARCHES, STORES, Cluster
 from checks.network import CLIENT
 from checks.record import Json
 from clusters import ask, circuit, listed, outcomes, root_in, running, submit, within, write_pairs
-from command_line import in_time, needs_root, promise, reported, run, unsteady_issue
+from command_line import gain, in_time, needs_root, promise, reported, run, unsteady_issue
 
 pytestmark = [pytest.mark.usefixtures("empty_folder"), needs_root]
 
@@ -103,3 +103,27 @@ def test_known_issue_fetch_names_no_fault_if_workers_cannot_reach_the_replicas()
         ask(cluster, f"fetch {job} --out out")
     silent = [it["name"] for it in reported("out") if it["name"] in apart and not it["fault"]]
     promise(not silent, silent)
+
+
+@unsteady_issue
+def test_known_issue_fetch_misses_a_copy_that_was_fetched_on_the_other_side() -> None:
+    """Three holders of the region and of the job's files are on the side without control."""
+    with running([STORES] * 7, namespaces=True) as cluster:
+        pairs = begin(cluster, 20)
+        due = time.monotonic() + listed(cluster, pairs.job).get("seconds_left", 0)
+        both = set(pairs.replicas) & set(pairs.details["stored_on"])
+        small = sorted(both - {pairs.details["owner"]})[:3]
+        in_time(len(small) == 3, "three such holders")
+        cut_off(cluster, [*small, CLIENT])
+        in_time(
+            within(8, lambda: outcomes(cluster, pairs.group, pairs.root, range(1)) == {"saved"}),
+            "a save",
+        )
+        time.sleep(5)
+        ask(cluster, f"fetch {pairs.job} --out small --timeout 2s")
+        in_time([gain(it) for it in reported("small")] == [2], "the small side's gain")
+        cut_off(cluster, small)
+        time.sleep(max(0, due + 3 - time.monotonic()))
+        done = ask(cluster, f"fetch {pairs.job} --out large --timeout 2s")
+    gains = [gain(it) for it in reported("large")]
+    promise(done.code != 0 or gains == [2], gains)
