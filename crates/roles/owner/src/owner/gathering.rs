@@ -38,7 +38,7 @@ pub(super) struct Gathered {
 pub(crate) enum Attendance {
     Away,
     Serving,
-    /// As four do after a restart. They vouch for nothing.
+    /// Too few have caught up since a restart, and the others go on without that. They vouch for nothing.
     Stale,
 }
 
@@ -47,14 +47,21 @@ async fn attendance(client: Client, id: GroupId) -> Attendance {
         return Attendance::Away;
     };
     let asks = group.replicas.iter().map(|it| client.group_status(it, id));
-    let ready = FuturesUnordered::from_iter(asks)
-        .filter_map(|it| std::future::ready(it.ok().filter(|it| it.ready)));
-    let needed = quorum(group.replicas.len());
-    let first: Vec<_> = ready.take(needed).collect().await;
-    match (first.len() == needed, first.iter().all(|it| it.stale)) {
-        (false, _) => Attendance::Away,
-        (true, false) => Attendance::Serving,
-        (true, true) => Attendance::Stale,
+    let (mut answers, needed) = (
+        FuturesUnordered::from_iter(asks),
+        quorum(group.replicas.len()),
+    );
+    let (mut ready, mut fresh) = (0, 0);
+    while let Some(answer) = answers.next().await {
+        ready += usize::from(answer.as_ref().is_ok_and(|it| it.ready));
+        fresh += usize::from(answer.is_ok_and(|it| it.ready && !it.stale));
+        if fresh == needed {
+            return Attendance::Serving;
+        }
+    }
+    match ready >= needed {
+        true => Attendance::Stale,
+        false => Attendance::Away,
     }
 }
 

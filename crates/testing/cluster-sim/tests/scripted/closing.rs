@@ -237,3 +237,25 @@ fn without_control_even_a_forced_run_replaces_no_cheaper_result() {
         Ok(())
     });
 }
+
+#[test]
+fn a_circuit_ends_though_only_some_of_the_replicas_that_are_left_go_on_stale() {
+    for restarted in [2, 3] {
+        run(1, 5, async move |script| {
+            let (script, groups) = begin(script, 1, 40.0).await?;
+            cancel(&script, groups[0], &[0]).await?;
+            expect_reported(&script, 38, seconds(10.0)).await;
+            let (due, owner) = (deadline(&script).await?, script.owner().await?);
+            let others = Vec::from_iter((0..5).filter(|&it| it != owner));
+            script.kill(others[0]);
+            sleep(seconds(6.0)).await;
+            for &node in &others[1..=restarted] {
+                script.order(node, |world, id| world.kill(id)).await;
+            }
+            let last = ending(&script).await?;
+            assert!(due.elapsed() < seconds(20.0), "{:?}", due.elapsed());
+            assert_eq!((last.after.two_qubit, last.stale), (38, false));
+            Ok(())
+        });
+    }
+}
