@@ -262,6 +262,7 @@ impl Driver {
         }
         let replica = guard.as_mut().expect("only its driver takes it away");
         self.follow_tenure(replica);
+        replica.note_lag(shared.host.lag().get().as_millis() as u64);
         replica.tick(self.epoch.elapsed().as_millis() as u64);
         for input in inputs {
             self.feed(replica, input);

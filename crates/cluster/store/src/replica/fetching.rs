@@ -176,7 +176,11 @@ impl Replica {
     pub(super) fn review_lack(&mut self) {
         let is_met = |lack: &Lack| self.roster.held().holds_all(&lack.wanted);
         if self.fetching.lack.as_ref().is_none_or(is_met) {
-            let grace_ms = if self.ready { self.limits.retry_ms } else { 0 };
+            let grace_ms = if self.ready {
+                self.limits.retry_ms + self.leeway_ms
+            } else {
+                0
+            };
             self.fetching.lack = self.wanted().map(|wanted| Lack {
                 wanted,
                 due_ms: self.now_ms + grace_ms,

@@ -199,6 +199,8 @@ pub struct Replica {
     may_stop_waiting: bool,
     /// The replica's own clock, which never goes back, and the caller's at the last tick.
     now_ms: u64,
+    /// How much longer it waits for a peer before it asks.
+    leeway_ms: u64,
     caller_ms: Option<u64>,
     /// How many records were held at the last tick, and since when.
     quiet_since: (u64, u64),
@@ -291,6 +293,7 @@ impl Replica {
             fresh: false,
             may_stop_waiting: !config.is_disk_new,
             now_ms: 0,
+            leeway_ms: 0,
             caller_ms: None,
             quiet_since: (0, 0),
             unused_since_ms: None,
@@ -359,6 +362,13 @@ impl Replica {
             replica.sleep_if_unused();
             replica.advance_merging()
         });
+    }
+
+    /// Says for how long work waits for a core on its node. Peers are then most likely late for the same cause, and
+    /// questions to them would only add to that.
+    pub fn note_lag(&mut self, lag_ms: u64) {
+        // An answer waits for a round of the peer's, and for one here, each behind the round before.
+        self.leeway_ms = lag_ms.saturating_mul(4).min(self.limits.max_retry_ms / 2);
     }
 
     /// When to call [`Replica::tick`] if nothing arrives first.

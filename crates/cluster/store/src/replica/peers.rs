@@ -372,7 +372,7 @@ impl Replica {
             + if is_given_up || self.roster.is_level_with(seat) {
                 self.limits.heartbeat_ms
             } else {
-                peer.patience_ms
+                peer.patience_ms + self.leeway_ms
             }
     }
 

@@ -82,7 +82,7 @@ async fn takeovers(script: &Script) -> Result<f64> {
 }
 
 /// Lets so many `writers` each offer a batch a second, and returns the gain that is saved in their time. All of that
-/// must be weighed a few seconds later, by the first stewards.
+/// must be weighed within half as long again, by the first stewards.
 async fn saved_gain(script: Script, writers: usize, change: fn(&mut Hardware)) -> Result<i64> {
     let mut groups = Vec::new();
     for number in 0..GROUPS {
@@ -106,14 +106,25 @@ async fn saved_gain(script: Script, writers: usize, change: fn(&mut Hardware)) -
     let writing = try_join_all((0..writers).map(write));
     let _: Vec<()> =
         (timeout_at(began + seconds(WRITING_S), writing).await).unwrap_or(Ok(Vec::new()))?;
-    sleep(seconds(5.0)).await;
-    let weighed = try_join_all(groups.iter().map(|it| it.gain(&script))).await?;
-    let (weighed, takeovers) = (weighed.iter().sum::<i64>(), takeovers(&script).await?);
+    let ended = Instant::now();
+    while try_join_all(groups.iter().map(|it| it.gain(&script)))
+        .await?
+        .iter()
+        .sum::<i64>()
+        < gain.get()
+    {
+        assert!(
+            ended.elapsed() < seconds(WRITING_S / 2.0),
+            "saved gain is not weighed"
+        );
+        sleep(seconds(1.0)).await;
+    }
+    let (after, takeovers) = (ended.elapsed(), takeovers(&script).await?);
     println!(
-        "{writers} writers: {} saved, {weighed} weighed, {takeovers} takeovers",
+        "{writers} writers: {} saved, weighed after {after:?}, {takeovers} takeovers",
         gain.get()
     );
-    assert!(weighed >= gain.get() && takeovers == 0.0);
+    assert_eq!(takeovers, 0.0);
     Ok(gain.get())
 }
 
@@ -127,6 +138,27 @@ fn gain_with(writers: usize, change: fn(&mut Hardware)) -> i64 {
         Ok(())
     });
     GAIN.get()
+}
+
+#[test]
+fn many_times_the_capacity_keeps_nine_tenths_of_the_peak_and_all_stewards() {
+    let gain = |times| {
+        gain_with(times * WRITERS_AT_CAPACITY, |it| {
+            it.time_a_byte = TIME_A_BYTE
+        })
+    };
+    let gains = [1, 2, 4, 8].map(gain);
+    let peak = *gains.iter().max().unwrap();
+    let offered = 2.0 * WRITING_S * (2 * DIFFS_A_BATCH * WRITERS_AT_CAPACITY) as f64;
+    assert!((peak as f64) < 0.9 * offered, "that is no overload");
+    assert!(
+        gains.iter().all(|it| 4 * it >= 3 * peak),
+        "it collapses: {gains:?}"
+    );
+    assert!(
+        gains.iter().all(|it| 10 * it >= 9 * peak),
+        "overload costs over a tenth: {gains:?}"
+    );
 }
 
 #[test]
