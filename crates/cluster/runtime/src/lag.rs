@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::sync::SharedMutex;
 use crate::time::Instant;
 
-/// A wait that is over counts for less by a factor of e after this time.
+/// A wait that is over counts for less by a factor of e after this time, by default.
 const FADING: Duration = Duration::from_millis(500);
 
 /// The age of the oldest work that waits for a core. Its clones measure the same node.
@@ -22,6 +22,7 @@ struct Waits {
     /// Each with its start and a serial number.
     open: BTreeSet<(Instant, u64)>,
     serial: u64,
+    fading: Option<Duration>,
     /// The wait that counts for most among those that are over, and its end.
     worst: Option<(Duration, Instant)>,
 }
@@ -29,7 +30,12 @@ struct Waits {
 impl Waits {
     fn faded(&self, now: Instant) -> Duration {
         self.worst.map_or(Duration::ZERO, |(wait, end)| {
-            wait.mul_f64((-now.duration_since(end).div_duration_f64(FADING)).exp())
+            wait.mul_f64(
+                (-now
+                    .duration_since(end)
+                    .div_duration_f64(self.fading.unwrap_or(FADING)))
+                .exp(),
+            )
         })
     }
 }
@@ -38,6 +44,13 @@ impl Waits {
 pub struct Wait(Lag, (Instant, u64));
 
 impl Lag {
+    /// One whose waits count for less by a factor of e once they have been over for `time`.
+    pub fn fading_in(time: Duration) -> Self {
+        let lag = Self::default();
+        lag.0.lock().fading = Some(time);
+        lag
+    }
+
     /// The lag now. Waits that are just over count too, so it does not jump to zero whenever a queue empties.
     pub fn get(&self) -> Duration {
         let (waits, now) = (self.0.lock(), Instant::now());

@@ -74,6 +74,9 @@ use pool::Pool;
 use room::Room;
 use slots::Slots;
 
+/// A slow disk is no quicker for being idle, so its syncs count for longer than the waits for a core do.
+const SYNC_MEMORY: std::time::Duration = std::time::Duration::from_secs(3);
+
 /// One node's replicas, which share a few threads.
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
@@ -159,7 +162,7 @@ impl Host {
             plug: Mutex::default(),
             pool: Pool::new(),
             door: Door::new(regraft_runtime::cpu::cores()),
-            disk_lag: Lag::default(),
+            disk_lag: Lag::fading_in(SYNC_MEMORY),
             assistants: Assistants::new(),
             copying_turns: Arc::new(Semaphore::new(copying::AT_ONCE)),
             has_had_room: AtomicBool::new(false),
