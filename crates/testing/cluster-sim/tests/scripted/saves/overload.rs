@@ -19,7 +19,7 @@ use crate::script::{Script, run, seconds};
 const GROUPS: usize = 30;
 const GATES: usize = 2_000;
 const DIFFS_A_BATCH: usize = 10;
-/// With this, so many writers of a batch a second keep the cores busy.
+/// With this, so many writers of a batch a second are not held up, and twice as many are.
 const TIME_A_BYTE: Duration = Duration::from_micros(40);
 const WRITERS_AT_CAPACITY: usize = 7;
 const WRITING_S: f64 = 30.0;
@@ -147,18 +147,18 @@ fn many_times_the_capacity_keeps_nine_tenths_of_the_peak_and_all_stewards() {
             it.time_a_byte = TIME_A_BYTE
         })
     };
-    let gains = [1, 2, 4, 8].map(gain);
-    let peak = *gains.iter().max().unwrap();
-    let offered = 2.0 * WRITING_S * (2 * DIFFS_A_BATCH * WRITERS_AT_CAPACITY) as f64;
-    assert!((peak as f64) < 0.9 * offered, "that is no overload");
-    assert!(
-        gains.iter().all(|it| 4 * it >= 3 * peak),
-        "it collapses: {gains:?}"
-    );
-    assert!(
-        gains.iter().all(|it| 10 * it >= 9 * peak),
-        "overload costs over a tenth: {gains:?}"
-    );
+    // Larger rounds are cheaper, so the gain may go on rising beyond the capacity.
+    let mut peak = 0;
+    for times in [1, 2, 4, 8, 16] {
+        let gain = gain(times);
+        peak = gain.max(peak);
+        assert!(
+            10 * gain >= 9 * peak,
+            "{gain} at {times} times, after {peak}"
+        );
+    }
+    let offered = 4.0 * WRITING_S * (2 * DIFFS_A_BATCH * WRITERS_AT_CAPACITY) as f64;
+    assert!((peak as f64) < offered, "that is no overload");
 }
 
 #[test]
@@ -200,7 +200,11 @@ fn a_steward_whose_node_alone_is_starved_is_replaced_once_within_5_s() {
 
 #[test]
 fn stewards_whose_disks_are_all_slow_stay() {
-    run(1, 5, async |script| {
+    (1..=6).for_each(slow_down_all_disks);
+}
+
+fn slow_down_all_disks(seed: u64) {
+    run(seed, 5, async |script| {
         let group = Pairs::found(&script, 0).await?;
         let slow = |it: &mut Hardware| it.longest_sync = seconds(1.0);
         (script.order_all(move |world, _, it| world.change_hardware(it, slow))).await;
