@@ -268,6 +268,8 @@ impl Owner {
                 ..
             }
         );
+        // A run with no cluster must end on time, and its folder keeps what it has not carried.
+        let has_carried = has_carried && self.following.client.has_cluster();
         let cutoff = async {
             wait_for(self.mandate.moments.clone(), |it| it.cutoff).await;
             let opening = async {
