@@ -84,3 +84,13 @@ def test_a_target_translates_a_condition_that_has_one_exactly(gate: Gate) -> Non
     result = RegraftPass(target=device.target, tries=1000, threads=1)(circuit)
     before, after = (Operator(it.data[-1].operation.blocks[0]) for it in (circuit, result))
     assert before.equiv(after)
+
+
+def test_a_frequency_in_a_files_own_gate_is_no_huge_angle() -> None:
+    gate = "gate ev(w,d) a,b { cx a,b; rz(w*d) b; cx a,b; }"
+    write_circuit("a.qasm", 2, [gate, *["ev(2*pi*5e9,1e-11) q[0],q[1];"] * 20])
+    run(OPTIMIZE)
+    run(VERIFY)
+    before, after = (QuantumCircuit.from_qasm_file(it) for it in FILES)
+    assert "ev" not in after.count_ops()
+    assert Operator(before).equiv(Operator(after))

@@ -134,7 +134,7 @@ impl Template {
         // Readers take such a sum for another angle than its exact value.
         let has_huge_parts = arguments.iter().any(Real::has_huge_parts);
         let is_rounded =
-            !wires.is_empty() && (has_huge_parts || self.keeps_for_a_huge_angle(arguments));
+            !wires.is_empty() && (has_huge_parts || self.keeps_for_a_huge_angle(gate, arguments));
         if self.kept_gates.has(gate) || is_rounded {
             return self.keep(gate, arguments, wires);
         }
@@ -197,7 +197,11 @@ impl Template {
 
     /// Whether a call on some qubits is kept for its `arguments`. Readers take a huge one for the nearest float, which
     /// is another angle, so nothing may be done with its exact value.
-    fn keeps_for_a_huge_angle(&mut self, arguments: &[Real]) -> bool {
+    fn keeps_for_a_huge_angle(&mut self, gate: &Definition, arguments: &[Real]) -> bool {
+        // Those of a file's own gate need be no angles, such as a frequency. The calls in its body are judged.
+        if gate.origin == Origin::File && matches!(gate.body, Body::Calls(_)) {
+            return false;
+        }
         // A large multiple of a symbol need not be large, and no step adds to it. But a definition with several may.
         let is_huge = |it: &Real| it.is_huge() && (it.is_constant() || arguments.len() > 1);
         let has_one = arguments.iter().any(is_huge);
@@ -246,7 +250,8 @@ impl Modified<'_> {
             };
             return plain.expand(template, gate_set);
         }
-        if controls + self.wires.len() > 0 && template.keeps_for_a_huge_angle(self.arguments) {
+        if controls + self.wires.len() > 0 && template.keeps_for_a_huge_angle(gate, self.arguments)
+        {
             return self.keep(template);
         }
         let may_open = match gate.origin {
