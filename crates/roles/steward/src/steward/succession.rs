@@ -329,11 +329,19 @@ mod tests {
     fn a_replica_that_is_slow_itself_is_the_last_to_take_over() {
         let last_quick_ms = takeover_ms(4, Finding::Silent).unwrap();
         assert!(last_quick_ms < 3_000);
-        let mut slow = Succession::new(1, 5, 100_000, 0);
-        slow.complain(Term::default(), 0);
-        slow.note_delay(1_000);
-        assert!(slow.probe(0).unwrap().patience_ms > 4_000);
-        assert_eq!(slow.conclude(Finding::Silent, last_quick_ms + 2_000), None);
+        let slow_ms = |delay_ms| {
+            let mut slow = Succession::new(1, 5, 100_000, 0);
+            slow.complain(Term::default(), 0);
+            let takeover_ms = (0..60_000).find(|&now_ms| {
+                slow.note_delay(delay_ms);
+                slow.probe(now_ms).is_some() && slow.conclude(Finding::Silent, now_ms).is_some()
+            });
+            takeover_ms.unwrap()
+        };
+        for delay_ms in [350, 1_000, 3_000] {
+            assert!(slow_ms(delay_ms) > last_quick_ms.max(slow_ms(0) + 3 * delay_ms));
+        }
+        assert!(slow_ms(7_500) > 10 * last_quick_ms);
         assert_eq!(takeover_ms(1, Finding::Isolated), None);
     }
 

@@ -68,15 +68,19 @@ impl Pairs {
     }
 }
 
+async fn takeovers_by(script: &Script, node: usize) -> Result<f64> {
+    let status = script
+        .client
+        .status(&format!("n{node}").parse().unwrap())
+        .await?;
+    let readings = status.readings.iter().filter(|it| it.name == "takeovers");
+    Ok(readings.map(|it| it.value).sum())
+}
+
 async fn takeovers(script: &Script) -> Result<f64> {
     let mut count = 0.0;
     for node in 0..script.nodes {
-        let status = script
-            .client
-            .status(&format!("n{node}").parse().unwrap())
-            .await?;
-        let readings = status.readings.iter().filter(|it| it.name == "takeovers");
-        count += readings.map(|it| it.value).sum::<f64>();
+        count += takeovers_by(script, node).await?;
     }
     Ok(count)
 }
@@ -196,6 +200,47 @@ fn a_steward_whose_node_alone_is_starved_is_replaced_once_within_5_s() {
         assert_eq!(takeovers(&script).await?, 1.0);
         Ok(())
     });
+}
+
+#[test]
+fn a_replica_that_is_slow_itself_deposes_no_sound_steward_and_leaves_a_failed_one_to_others() {
+    let starve = |busy_loops| {
+        move |it: &mut Hardware| (it.time_a_byte, it.busy_loops) = (TIME_A_BYTE, busy_loops)
+    };
+    for seed in 1..=3 {
+        run(seed, 5, async move |script| {
+            let group = Pairs::found(&script, 0).await?;
+            let replicas = script.replicas(group.spec.id).await?;
+            let (steward, next) = (replicas[0], replicas[1]);
+            (script.order(next, move |world, it| {
+                world.change_hardware(it, starve(100))
+            }))
+            .await;
+            for _ in 0..5 {
+                improve(&script, &group).await?;
+                sleep(seconds(4.0)).await;
+            }
+            assert_eq!(takeovers(&script).await?, 0.0);
+
+            // Each time a quick replica must come first, though it is later in line.
+            match seed {
+                1 => {
+                    (script.order(steward, move |world, it| {
+                        world.change_hardware(it, starve(100))
+                    }))
+                    .await
+                }
+                _ => script.set_paused(&[steward], true),
+            }
+            improve(&script, &group).await?;
+            sleep(seconds(40.0)).await;
+            script.set_paused(&[steward], false);
+            sleep(seconds(10.0)).await;
+            assert_eq!(takeovers_by(&script, next).await?, 0.0);
+            assert_eq!(takeovers(&script).await?, 1.0);
+            Ok(())
+        });
+    }
 }
 
 #[test]
