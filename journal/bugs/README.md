@@ -125,6 +125,7 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [A node of the catalogue that hung through a restore deleted the job again](hung-catalogue-node-deleted-a-job.md)
 - [A node that hung through a restore called a live job deleted](hung-node-called-a-job-deleted.md)
 - [A whole restore refused the copy that was made last](last-copy-refused.md)
+- [A late copy admits folders that a restore has left behind](late-copy-admits-other-histories.md)
 - [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
 - [One or two foreign folders still deleted a live job](missed-restore-deleted-a-job.md)
 - [Moved folders or damaged logs undid a confirmed deletion](moves-and-damage-undid-deletions.md)
@@ -141,6 +142,7 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
 - [After a restore, the best was a round that had no proof](restored-round-without-proof.md)
 - [After a restore across a move, `fetch` failed for good](restored-spare-is-empty.md)
+- [A whole restore refuses a late copy whose vote has moved](rolling-backup-refuses-a-moved-vote.md)
 - [A round whose parent a restore had undone was the best, and could not be fetched](round-without-a-parent.md)
 - [A folder that `rsync` had restored passed for the original](rsync-restore-passed-for-a-restart.md)
 - [After going back, the next upgrade waited for every listed node](second-upgrade-waited-for-every-machine.md)
@@ -326,6 +328,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
 - [Disks that were full one at a time purged a deleted job](disks-full-in-turn-purged-a-job.md)
 - [A job that had ended kept later ones out](ended-job-held-memory.md)
+- [Five nodes of 1 GiB do not yet hold 100,000 finished circuits](finished-circuits-still-fill-a-node.md)
 - [Finished jobs filled the nodes' memory](finished-jobs-filled-the-memory.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
@@ -391,8 +394,9 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [A dropped copy kept restarted nodes from being ready](dropped-copy-kept-nodes-unready.md)
 - [After a recovery, a circuit waited for the nodes that were given up](ended-round-waited-for-given-up-nodes.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
-- [A circuit with one dead and two stale replicas never ends](partly-stale-region-never-ends.md)
+- [A region with two stale replicas never ended](partly-stale-region-never-ended.md)
 - [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
+- [A circuit whose replicas go on stale is never cut again](stale-regions-are-never-cut.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
 - [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
 - [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
@@ -908,7 +912,7 @@ A refusal, a lack of room or a lost machine was handled as if it meant something
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
 - [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)
 - [A night with little memory lost the gain that it could not carry](short-memory-lost-carried-gain.md)
-- [Pieces that do not fit the memory blame the time](unfit-pieces-blame-the-time.md)
+- [Pieces that did not fit the memory blamed the time](unfit-pieces-blame-the-time.md)
 
 ### The test was wrong
 

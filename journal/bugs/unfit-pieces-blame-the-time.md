@@ -1,11 +1,11 @@
-# Pieces that do not fit the memory blame the time
+# Pieces that did not fit the memory blamed the time
 
 **Found by** a model tester of the clients.
 
-**Symptom.** A local run of 4.7 million gates in 1,050 MiB ended after seconds with the bare input, exit code 0 and no `fault`, and said that time had run out. A whole circuit gets exit code 1 for the same lack.
+**Symptom.** A local run of 4.7 million gates in 1,050 MiB ended after seconds with the bare input, exit code 0 and no `fault`, and said that time had run out.
 
-**Cause.** By reading: the failures of pieces are only logged, whatever their cause.
+**Cause.** The failures of pieces were only logged, whatever their cause.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues).
+**Fix.** If all pieces fail, the circuit has that fault, and the exit code is 1.
 
-**Test.** `known_issue_pieces_that_do_not_fit_blame_the_time`, which is expected to fail.
+**Test.** `test_pieces_that_do_not_fit_are_a_fault`.

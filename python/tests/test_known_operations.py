@@ -1,5 +1,6 @@
 """Known issues of setting a cluster up, restoring it and watching it."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -104,3 +105,68 @@ def test_known_issue_status_advises_a_deletion_for_one_full_disk_of_three() -> N
 
         in_time(said := within(20, complaint), "a full disk")
     promise("delete a job" not in said, said)
+
+
+def voters(cluster: Cluster) -> list[str]:
+    in_time(names := cluster.client.status().get("control", {}).get("voters"), "the voters")
+    return list(names or [])
+
+
+def back_up_in_turn(cluster: Cluster, last: str) -> None:
+    """Copies every folder, and that one only after control has decided more."""
+    write_pairs()
+    cluster.stop()
+    cluster.back_up(*cluster.others([last]))
+    settle(cluster, *cluster.nodes)
+    change_the_jobs(cluster)
+    cluster.kill(last)
+    cluster.back_up(last)
+
+
+def change_the_jobs(cluster: Cluster) -> None:
+    for _ in range(3):
+        in_time(job := ask(cluster, "store create a.qasm").json().get("job"), "a group")
+    in_time(ask(cluster, f"cluster delete {job}").code == 0, "a deletion")
+    time.sleep(1)
+
+
+@unsteady_issue
+def test_known_issue_a_whole_restore_refuses_the_last_copy_of_a_former_voter() -> None:
+    with running([STORES] * 8) as cluster:
+        former = voters(cluster)[-1]
+        cluster.kill(former)
+        in_time(ask(cluster, "jobs --timeout 20s").code == 0, "a leader")
+        in_time(within(25, lambda: former not in voters(cluster)), "a move of its vote")
+        settle(cluster, former)
+        back_up_in_turn(cluster, former)
+        cluster.stop()
+        cluster.roll_back(*cluster.nodes)
+        cluster.start(*cluster.others([former]))
+        time.sleep(2)
+        cluster.start(former)
+        is_refused = within(10, lambda: cluster.has_failed(former))
+    promise(not is_refused, cluster.log(former)[-500:])
+
+
+@unsteady_issue
+def test_known_issue_a_late_copy_admits_a_folder_that_the_restore_left_behind() -> None:
+    with running([STORES] * 11) as cluster:
+        late, missed = cluster.others(voters(cluster))[:2]
+        back_up_in_turn(cluster, late)
+        settle(cluster, late)
+        change_the_jobs(cluster)
+        cluster.stop()
+        restored = cluster.others([missed])
+        cluster.roll_back(*restored)
+        for _ in range(2):
+            cluster.stop()
+            cluster.start(*restored)
+            in_time(ask(cluster, "jobs --timeout 20s").code == 0, "a leader")
+            time.sleep(4)
+        cluster.start(missed)
+        in_time(
+            within(15, lambda: cluster.has_failed(missed) or missed in cluster.ready_nodes()),
+            "its start",
+        )
+        is_refused = cluster.has_failed(missed)
+    promise(is_refused, "a folder of another history is ready")

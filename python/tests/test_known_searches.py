@@ -3,20 +3,11 @@
 import random
 
 import pytest
-from command_line import gain, in_time, known_issue, promise, reported, run, unsteady_issue, write
+from command_line import gain, known_issue, promise, reported, run, write
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
 
 STANDARD = ["OPENQASM 3.0;", 'include "stdgates.inc";']
-
-
-@unsteady_issue
-def test_known_issue_pieces_that_do_not_fit_blame_the_time() -> None:
-    run("generate --out a.qasm --gates 1M")
-    options = "--threads 1 --max-whole 900k --coupling all --time 30s"
-    done = run(f"optimize a.qasm --out out {options}", mib=500, check=False)
-    in_time("would not fit in memory" in done.stderr, "a lack of memory")
-    promise(done.returncode != 0 and "time ran out" not in done.stderr, done.stderr)
 
 
 @known_issue
