@@ -143,6 +143,11 @@ impl<M: StateMachine> Consensus<M> {
         self.node.recover(first.map(encode)).await
     }
 
+    /// Whether this process was among the first to go on from a log that only copies had.
+    pub fn has_begun_a_restore(&self) -> bool {
+        self.node.has_begun_a_restore()
+    }
+
     /// How far this node's log is known to be committed, unless it has none.
     pub fn committed(&self) -> Option<Stamp> {
         self.node.storage.read(|log| log.committed()).map(Stamp)

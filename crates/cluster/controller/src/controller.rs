@@ -157,6 +157,11 @@ impl Controller {
         }
     }
 
+    /// See [`Consensus::has_begun_a_restore`].
+    pub fn has_begun_a_restore(&self) -> bool {
+        (self.log.consensus()).is_some_and(|it| it.has_begun_a_restore())
+    }
+
     /// See [`Consensus::committed`].
     pub fn committed(&self) -> Option<Stamp> {
         self.log.consensus()?.committed()

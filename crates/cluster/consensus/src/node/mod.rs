@@ -53,6 +53,8 @@ pub struct Node {
 struct State {
     running: Option<Arc<Running>>,
     has_caught_up: bool,
+    /// Whether it has passed the gate [after a restore](crate::protocol::Survey::is_after_restore).
+    has_begun_a_restore: bool,
     /// Whether an operator has had it go on without those that are silent.
     has_recovered: bool,
     /// The nodes with logs that have called since the last survey. They may be all that this one knows.
@@ -91,6 +93,10 @@ impl Node {
     /// Raft, unless the node is at the gate or has stopped.
     pub fn running(&self) -> Option<Arc<Running>> {
         self.state.lock().running.clone()
+    }
+
+    pub fn has_begun_a_restore(&self) -> bool {
+        self.state.lock().has_begun_a_restore
     }
 
     /// Ends Raft, if it runs, and sends the node through the gate again.

@@ -48,7 +48,7 @@ impl Node {
                 gate = Gate::default();
             }
             let (survey, awaited) = self.look_around(&mut contacts).await?;
-            let was_small = survey.may_be_outgrown();
+            let (was_small, is_restore) = (survey.may_be_outgrown(), survey.is_after_restore());
             let may_all_be_old =
                 was_small && !survey.reports.keys().any(|&it| survey.is_intact(it));
             let listens = may_all_be_old && began.elapsed() < self.config.listening;
@@ -76,6 +76,7 @@ impl Node {
                         Record::Passed(start.origin),
                     ])?;
                     self.storage.sync().await?;
+                    self.state.lock().has_begun_a_restore |= is_restore;
                     self.state.lock().has_caught_up = true;
                     self.apply_committed().await?;
                     return Ok((*start, turn));

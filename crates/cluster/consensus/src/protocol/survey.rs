@@ -223,6 +223,16 @@ impl Survey {
         }
     }
 
+    /// Whether nobody has gone on, and only copies have the latest log. No rule of the gate rests on it.
+    pub fn is_after_restore(&self) -> bool {
+        let whole = || self.reports.values().filter(|it| !it.is_lost());
+        let last = whole().map(|it| it.history.last()).max();
+        last.is_some()
+            && whole().all(|it| {
+                it.standing != Standing::CaughtUp && (it.is_copy || Some(it.history.last()) < last)
+            })
+    }
+
     /// Whether nobody has gone on, and the latest log has so few voters that it can be [enough](Self::is_enough)
     /// though every disk that shows it is old.
     pub fn may_be_outgrown(&self) -> bool {
@@ -319,6 +329,30 @@ pub(super) mod tests {
                 ..Report::default()
             })
         })
+    }
+
+    /// Capitals are copies, and `o` is an original with an older log.
+    #[test]
+    fn an_empty_disk_sees_a_restore_if_only_copies_have_the_latest_log() {
+        let is_restore = |voters| {
+            let report = |_, letter| {
+                let (standing, log) = match letter {
+                    'c' => (Standing::CaughtUp, "aB"),
+                    'u' | 'U' => (Standing::Unsure, "aB"),
+                    'o' => (Standing::Unsure, "a"),
+                    _ => (Standing::Blank, ""),
+                };
+                Some(Report {
+                    standing,
+                    is_copy: letter == 'U',
+                    history: history(log),
+                    ..Report::default()
+                })
+            };
+            survey_of(voters, report).is_after_restore()
+        };
+        assert!(["bbUUU", "UUU", "oUUUb"].into_iter().all(is_restore));
+        assert!(!["bbb", "bUUuu", "UUc", "uuu"].into_iter().any(is_restore));
     }
 
     #[test]

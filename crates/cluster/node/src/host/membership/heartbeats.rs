@@ -132,7 +132,8 @@ impl Host {
             // While one leader lasts, no other history can have come in between.
             return Ok(orders.is_whole && self.retain_unseen_purges(jobs).await?);
         }
-        if self.has_led_a_restore() && keeper.is_copy() && self.doubt_all_deletions(jobs).await? {
+        let is_first = keeper.is_copy() || keeper.position().is_none();
+        if self.has_led_a_restore() && is_first && self.doubt_all_deletions(jobs).await? {
             return Ok(true);
         }
         let groups = self.with_import(|it| it.groups()).await.unwrap_or_default();

@@ -105,10 +105,12 @@ impl Host {
         (answers.iter()).any(|it| matches!(it, Some(Told::Holds(Some(true)))))
     }
 
-    /// A copy leads before its first orders only if no node has run on, as after a whole restore.
+    /// A copy leads before its first orders only if no node has run on, as after a whole restore. An empty folder may
+    /// win that election, so it also counts to have been among the first to go on.
     pub(super) fn has_led_a_restore(&self) -> bool {
         let leads = (self.controller()).is_some_and(|it| it.status().borrow().role == Role::Leader);
-        let does_now = leads && self.is_copy();
+        let has_begun = self.controller().is_some_and(|it| it.has_begun_a_restore());
+        let does_now = leads && self.is_copy() || has_begun;
         (self.0.membership.has_led_a_restore).fetch_or(does_now, Relaxed) || does_now
     }
 

@@ -68,6 +68,14 @@ fn so_does_one_that_leaves_the_unchanged_file_owner_alone() {
     });
 }
 
+#[test]
+fn so_does_one_with_an_empty_folder_whichever_node_leads() {
+    restore_all_after_an_undeletion(|cluster, node| match node {
+        "node0" => fs::remove_dir_all(cluster.path(node).join("data")).unwrap(),
+        _ => put_back(cluster, node),
+    });
+}
+
 fn restore_all_after_an_undeletion(put_back: fn(&Cluster, &str)) {
     let (cluster, nodes) = (Cluster::new(3), ["node0", "node1", "node2"]);
     let group = cluster.create_pairs(2);
