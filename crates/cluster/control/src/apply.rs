@@ -113,6 +113,7 @@ impl State {
             }
             Command::Doubt(job) => self.doubt(job),
             Command::Undelete(job) => self.undelete(job),
+            Command::Outnumber(least) => self.outnumber(least),
             Command::Recover(count) => self.recover(count),
             Command::Remove(node) => self.remove_unheard(node),
             Command::GiveUp(node, starts) => self.give_up(node, starts),

@@ -264,6 +264,9 @@ pub enum Command {
         /// How many the job has.
         count: u32,
     },
+    /// Raises each seat to at least this generation, and moves nothing. It is for a folder that knows of moves which a
+    /// whole restore has undone.
+    Outnumber(u32),
 }
 
 /// What a command that is accepted returns.

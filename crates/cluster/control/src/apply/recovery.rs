@@ -4,7 +4,7 @@ use super::adoptions::check_group;
 use super::{Checked, require, require_at_most, require_valid};
 use crate::adoption::FoundGroup;
 use crate::command::{Fence, Refusal};
-use crate::group::{Kind, Stage};
+use crate::group::{Holder, Kind, Stage};
 use crate::ids::CircuitId;
 use crate::job::Round;
 use crate::state::State;
@@ -37,6 +37,24 @@ impl State {
                 self.set_owner(id, None);
                 self.edit_circuit(id, |circuit| raise(&mut circuit.epoch));
             }
+        }
+        Ok(())
+    }
+
+    pub(super) fn outnumber(&mut self, least: u32) -> Checked {
+        require_at_most(least as usize, u32::MAX as usize / 2, "generations")?;
+        let is_lower = |it: &Holder| it.generation < least;
+        let lower = self
+            .groups()
+            .iter()
+            .filter(|it| it.1.seats.iter().any(is_lower));
+        for id in Vec::from_iter(lower.map(|it| *it.0)) {
+            self.edit_group(id, |group| {
+                for seat in &mut group.seats {
+                    seat.generation = least.max(seat.generation.saturating_add(1));
+                    seat.succeeds = false;
+                }
+            });
         }
         Ok(())
     }

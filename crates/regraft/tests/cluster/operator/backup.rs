@@ -186,11 +186,20 @@ fn a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_
     expect_success(wait(&cluster, "2m"));
     expect_success(cluster.down());
     back_up(&cluster, last);
+    let [data, left] = ["data", "left"].map(|it| cluster.path(last).join(it));
+    std::fs::rename(&data, &left).unwrap();
+    std::fs::create_dir(&data).unwrap();
 
     nodes.iter().for_each(|node| restore(&cluster, node));
     cluster.up(8);
     expect_success(wait(&cluster, "2m"));
     group.expect_contents(&group.replicas(), &saved);
+
+    // The very folder that the restore has left behind is refused all the same.
+    cluster.kill(last);
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(&left, &data).unwrap();
+    expect_failure(cluster.try_up(8), 2, "from another history");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use regraft_consensus::Role;
 use regraft_control::Command;
 use regraft_controller::{Controller, Error, Position, split_contact};
+use regraft_runtime::task::spawn_blocking;
 use regraft_runtime::time::Instant;
 use regraft_store::quorum;
 use tokio::time::sleep;
@@ -75,19 +76,35 @@ impl Host {
     }
 
     /// Copies are made one at a time, so that of a node with no vote may have followed decisions which no restored
-    /// log has. Control has then lost those as by a recovery, and takes the folder after one.
+    /// log has. It then gives up its history, once control has outnumbered the moves that it knows of.
     async fn ask_leader(&self, controller: &Controller) -> Result<(), Error> {
         let verdict = controller.recognise(self.position()).await;
-        if let (Err(Error::Foreign), Some((version, _))) = (&verdict, self.position())
-            && self.is_copy()
+        if let (Err(Error::Foreign), Some(keeper)) = (&verdict, &self.0.membership.keeper)
+            && keeper.is_copy()
             && controller.committed().is_none()
             && self.is_cluster_restored().await
+            && let Some(known) = self.highest_generation().await
         {
-            let recovery = Command::Recover(version.recoveries.saturating_add(1));
-            self.client().control().propose(vec![recovery]).await?;
-            return controller.recognise(self.position()).await;
+            // Rounded, so that one raise mostly does for all such copies.
+            let raise = Command::Outnumber((known | 0xff).saturating_add(1));
+            self.client()
+                .control()
+                .propose(vec![raise])
+                .await?
+                .remove(0)?;
+            keeper.forget_history();
+            return Ok(());
         }
         verdict
+    }
+
+    /// Of any seat that the folder knows of.
+    async fn highest_generation(&self) -> Option<u32> {
+        let host = self.clone();
+        let read = move || host.0.data.as_ref()?.stored_groups().ok();
+        let groups = spawn_blocking(read).await.ok()??;
+        let generations = groups.iter().flat_map(|it| it.tenure.generations.0);
+        Some(generations.max().unwrap_or(0))
     }
 
     /// Whether some voter [has led a restore](Host::has_led_a_restore).

@@ -235,7 +235,7 @@ impl Keeper {
         self.current.lock().0.followed.map(|it| it.0)
     }
 
-    /// For a folder that holds no replica and is to get none. It fits any history of its cluster.
+    /// Has the folder fit any history of its cluster, as one does that has never had orders.
     pub fn forget_history(&self) {
         self.current.lock().0.followed = None;
     }
