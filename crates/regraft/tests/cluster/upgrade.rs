@@ -277,11 +277,16 @@ impl Old {
             let verify = format!(
                 "verify inputs/{name}.qasm out/{name}.qasm out/{name}.proof {rules} {coupling} {terms}"
             );
-            succeed(
-                regraft()
-                    .args(verify.split_whitespace())
-                    .current_dir(self.cluster.path("")),
-            );
+            let mut command = regraft();
+            command.args(verify.split_whitespace());
+            command.current_dir(self.cluster.path(""));
+            if name == "declared" {
+                // 0.3.0 moved a declaration, which is named only once the proof has held.
+                let cause = "declares `n` in another place than the input";
+                crate::jobs::submitted::expect(&command.output().unwrap(), 1, cause);
+            } else {
+                succeed(&mut command);
+            }
         }
     }
 
