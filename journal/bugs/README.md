@@ -112,11 +112,13 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 
 - [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
 - [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
+- [A blackout after a `chown -R` needs every voter](blackout-after-a-chown.md)
 - [A running client followed its circuit no further after a restore](client-stuck-after-restore.md)
 - [Control confirmed a deletion on two disks](control-confirmed-on-two-disks.md)
 - [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
 - [A copy that has run apart deletes a job of the original](copy-of-another-history.md)
 - [A hung node that woke early in a restore deleted the restored job](early-waking-deleted-a-restored-job.md)
+- [After a whole restore, a leader with an empty folder trusted the backup's deletions](empty-leader-trusted-a-backup.md)
 - [A final best is beaten after two restores beside an absent node](final-best-beaten-by-four.md)
 - [A client followed a catalogue that a restored node kept alone](followed-outdated-catalogue.md)
 - [Another cluster's catalogue was merged](foreign-catalogue-merged.md)
@@ -125,7 +127,6 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [A node of the catalogue that hung through a restore deleted the job again](hung-catalogue-node-deleted-a-job.md)
 - [A node that hung through a restore called a live job deleted](hung-node-called-a-job-deleted.md)
 - [A whole restore refused the copy that was made last](last-copy-refused.md)
-- [A late copy admits folders that a restore has left behind](late-copy-admits-other-histories.md)
 - [Running nodes kept a deletion that the catalogue had lost](lost-deletion-was-kept.md)
 - [One or two foreign folders still deleted a live job](missed-restore-deleted-a-job.md)
 - [Moved folders or damaged logs undid a confirmed deletion](moves-and-damage-undid-deletions.md)
@@ -474,6 +475,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
 - [Stalled uploads held up the others, and a pipe was sent only once](stalled-uploads-held-the-others.md)
 - [A circuit went unsearched while others got second turns](starved-holder-kept-a-circuit.md)
+- [A suspended circuit loses its room to one that had not begun](suspended-circuit-loses-its-room.md)
 - [Two empty disks waited for each other, circuit by circuit](two-empty-disks-waited.md)
 - [A circuit that was out of reach held up workers](unreachable-circuit-holds-workers.md)
 - [Circuits that waited for the nodes' memory held up the rest, and had no fault](waited-for-memory-in-silence.md)
@@ -568,6 +570,7 @@ Scopes, definitions and names that clash.
 - [Loops in gates and Qibo's gates were refused, and tequila refuses sums](exports-were-refused.md)
 - [Two kept calls of different gates became calls of one](fences-of-one-text.md)
 - [A formula was taken for too large](formula-was-taken-for-too-large.md)
+- [A frequency passed for a huge angle](frequency-passed-for-a-huge-angle.md)
 - [Harmless names were refused](harmless-names-refused.md)
 - [The names in a kept definition captured the file's own](invented-names-captured.md)
 - [A later definition changed an earlier call](later-definition.md)
@@ -814,6 +817,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A file of rewrites was replaced without a copy](rewrites-file-replaced.md)
 - [A damaged proof could be kept as checked](rotten-proof-kept.md)
 - [Of two runs with one `--rewrites` file, the last erased what the other learned](shared-rewrites-lost.md)
+- [A night with some other options still forgets earlier gain](some-options-forget-earlier-gain.md)
 - [A cheaper result that could not be judged was replaced](unjudged-result-replaced.md)
 
 ### An earlier release's data was read by today's rules
@@ -842,6 +846,7 @@ It had stored less, or meant something else.
 - [An earlier job's best was fetched as the bare input, marked fresh](saved-best-fetched-as-input.md)
 - [`status --wait` failed for ever beside a spare of 0.3.0](spare-ahead-counted-as-a-loss.md)
 - [`fetch` of a routed `b029919` job wrote a proof that `verify` called damaged](turned-gate-in-a-version-2-proof.md)
+- [Two kinds of right result of 0.4.0 are refused](two-right-results-of-0-4-0-are-refused.md)
 - [`verify` refused equal results of files with both `x` and `x_custom`](unkept-gate-took-a-name.md)
 - [A copy of an earlier release's folder kept the original's keys](up-on-an-earlier-copy.md)
 - [`cluster up` rewrote the file of an earlier release whose nodes were paused](up-over-a-paused-release.md)

@@ -58,3 +58,12 @@ def test_known_issue_the_definition_of_a_kept_cu_adds_to_its_huge_angle() -> Non
     read = abs(Operator(qasm2.loads(result())).data.trace())
     meant = abs(Operator(CUGate(0.5, 1e17, 0.3, 0.2)).data.trace())
     promise(read == pytest.approx(meant), (read, meant))
+
+
+@unsteady_issue
+def test_known_issue_an_own_gate_subtracts_huge_arguments_exactly() -> None:
+    first, second = 1234567890123456700, 1234567890123456500
+    gates = ["gate g(a,b) x { rz(a-b) x; }", f"g({first}.0,{second}.0) q[0];", *PAIR]
+    write_circuit("a.qasm", 2, gates)
+    angles = written_angles()
+    promise(not angles or same_turn(angles, [float(first) - float(second)]), angles)

@@ -1,5 +1,7 @@
 """Known issues of setting a cluster up, restoring it and watching it."""
 
+import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -149,24 +151,13 @@ def test_known_issue_a_whole_restore_refuses_the_last_copy_of_a_former_voter() -
 
 
 @unsteady_issue
-def test_known_issue_a_late_copy_admits_a_folder_that_the_restore_left_behind() -> None:
-    with running([STORES] * 11) as cluster:
-        late, missed = cluster.others(voters(cluster))[:2]
-        back_up_in_turn(cluster, late)
-        settle(cluster, late)
-        change_the_jobs(cluster)
-        cluster.stop()
-        restored = cluster.others([missed])
-        cluster.roll_back(*restored)
-        for _ in range(2):
-            cluster.stop()
-            cluster.start(*restored)
-            in_time(ask(cluster, "jobs --timeout 20s").code == 0, "a leader")
-            time.sleep(4)
-        cluster.start(missed)
-        in_time(
-            within(15, lambda: cluster.has_failed(missed) or missed in cluster.ready_nodes()),
-            "its start",
-        )
-        is_refused = cluster.has_failed(missed)
-    promise(is_refused, "a folder of another history is ready")
+def test_known_issue_a_blackout_after_a_chown_needs_every_voter() -> None:
+    """Seven machines may otherwise miss one after a blackout."""
+    with running([STORES] * 7) as cluster:
+        for node in cluster.nodes:
+            subprocess.run(["chown", "-R", str(os.getuid()), cluster.file(node)], check=False)
+        time.sleep(2)
+        cluster.cut_power(*cluster.nodes)
+        cluster.start(*cluster.others(["n0"]))
+        is_led = within(20, lambda: ask(cluster, "jobs --timeout 3s").code == 0)
+    promise(is_led, "six of seven voters run, and control has no leader")
