@@ -10,13 +10,14 @@ use futures_util::future::join_all;
 use regraft_control::Command;
 use regraft_node::{Client, ControlStatus};
 
-use self::choice::{choose, missing_voters};
+use self::choice::{Hazard, choose, missing_voters};
 use super::leaving::{overview, propose};
 
 /// Longer than an election.
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 /// A node has so long to survey the others twice, and they then to elect a leader.
 const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+const ELECTED: &str = "control has found a leader by itself, and nothing was changed";
 
 /// Has control go on without its majority. Returns what to tell the user.
 pub async fn recover(client: &Client, readmits: bool, is_dry: bool) -> anyhow::Result<String> {
@@ -42,8 +43,12 @@ async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
     let answers = nodes.keys().zip(&statuses);
     let answers = answers.filter_map(|(node, it)| Some((node, &it.as_ref().ok()?.control)));
     let held = BTreeSet::from_iter(groups.into_iter().map(|it| it.job_id));
-    let (node, latest) = choose(&Vec::from_iter(answers))
-        .map_err(|hazard| anyhow!("nothing was changed: {hazard}"))?;
+    let chosen = choose(&Vec::from_iter(answers));
+    // Voters that are just starting can still miss one that has since fetched the log.
+    if matches!(chosen, Err(Hazard::Apart { .. })) && overview(client).await.is_ok() {
+        return Ok(ELECTED.into());
+    }
+    let (node, latest) = chosen.map_err(|hazard| anyhow!("nothing was changed: {hazard}"))?;
     let silent = nodes.keys().zip(&statuses).filter(|it| it.1.is_err());
     let silent = BTreeSet::from_iter(silent.map(|it| it.0.as_str()));
     let left_out = match latest.committed {
@@ -61,7 +66,7 @@ async fn force(client: &Client, is_dry: bool) -> anyhow::Result<String> {
     if let Err(refusal) = patient.recover_control(node).await {
         let elected = overview(client).await.map_err(|_| refusal);
         elected.with_context(|| format!("cannot recover on {node}"))?;
-        return Ok("control has found a leader by itself, and nothing was changed".into());
+        return Ok(ELECTED.into());
     }
     // Running circuits would wait for what only these have.
     for (id, member) in overview(&patient).await?.nodes {
