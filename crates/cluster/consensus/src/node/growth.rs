@@ -30,7 +30,9 @@ impl Node {
         contacts: &mut Contacts,
     ) -> io::Result<(Survey, Vec<Peer>)> {
         let (survey, mut awaited) = self.look_beyond(contacts).await?;
+        let is_only_touched = self.config.is_copy && self.config.is_in_place;
         if awaited.is_empty()
+            && !is_only_touched
             && let Ok(part) = survey.sufficient_part()
         {
             awaited = part.unheard_after_restore();

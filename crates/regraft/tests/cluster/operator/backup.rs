@@ -203,6 +203,20 @@ fn a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_
 }
 
 #[test]
+fn a_blackout_after_a_chown_is_no_restore_and_may_miss_one_of_seven() {
+    let cluster = Cluster::new(7);
+    let nodes = Vec::from_iter((0..7).map(|it| format!("node{it}")));
+    expect_success(wait(&cluster, "2m"));
+    cluster.kill_all(&nodes);
+    cluster.cut_power(&nodes);
+    for owner in nodes.iter().map(|it| cluster.path(it).join("data/owner")) {
+        std::os::unix::fs::chown(owner, None, None).unwrap();
+    }
+    let _running = Vec::from_iter(nodes[1..].iter().map(|it| cluster.run(it)));
+    succeed(&mut cluster.command(&["jobs", "--timeout=1m"]));
+}
+
+#[test]
 fn a_worker_joins_a_restored_cluster_from_the_folder_that_it_has() {
     let cluster = Cluster::new(3);
     let group = cluster.create_pairs(1);
