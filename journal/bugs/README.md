@@ -112,7 +112,6 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 
 - [A copy from before a whole restore deletes a job again](abandoned-deletion-came-back.md)
 - [A node that was down for `undelete` deleted the job again](absent-node-deleted-a-job-again.md)
-- [A blackout after a `chown -R` needs every voter](blackout-after-a-chown.md)
 - [A running client followed its circuit no further after a restore](client-stuck-after-restore.md)
 - [Control confirmed a deletion on two disks](control-confirmed-on-two-disks.md)
 - [A refused folder that had never voted was given control's log](copy-fetched-a-log.md)
@@ -188,6 +187,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
 - [An adopted job lost its `--name` and `--keep`](adopted-job-lost-its-terms.md)
 - [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
+- [An emptied `/dev/shm` forgets that the cluster was founded](emptied-memory-forgets-the-founding.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
 - [A frozen owner held up the result](frozen-owner-held-up-the-result.md)
 - [`jobs` goes back for a moment after a recovery](jobs-goes-back-after-a-recovery.md)
@@ -396,6 +396,7 @@ It was fixed where the work was not, it had no end, or the plan of the time left
 - [After a recovery, a circuit waited for the nodes that were given up](ended-round-waited-for-given-up-nodes.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
 - [A region with two stale replicas never ended](partly-stale-region-never-ended.md)
+- [`cluster recover` blamed the links of voters that were just starting](recovery-blamed-starting-voters.md)
 - [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
 - [A circuit whose replicas go on stale is never cut again](stale-regions-are-never-cut.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)

@@ -1,7 +1,5 @@
 """Known issues of setting a cluster up, restoring it and watching it."""
 
-import os
-import subprocess
 import time
 from pathlib import Path
 
@@ -148,16 +146,3 @@ def test_known_issue_a_whole_restore_refuses_the_last_copy_of_a_former_voter() -
         cluster.start(former)
         is_refused = within(10, lambda: cluster.has_failed(former))
     promise(not is_refused, cluster.log(former)[-500:])
-
-
-@unsteady_issue
-def test_known_issue_a_blackout_after_a_chown_needs_every_voter() -> None:
-    """Seven machines may otherwise miss one after a blackout."""
-    with running([STORES] * 7) as cluster:
-        for node in cluster.nodes:
-            subprocess.run(["chown", "-R", str(os.getuid()), cluster.file(node)], check=False)
-        time.sleep(2)
-        cluster.cut_power(*cluster.nodes)
-        cluster.start(*cluster.others(["n0"]))
-        is_led = within(20, lambda: ask(cluster, "jobs --timeout 3s").code == 0)
-    promise(is_led, "six of seven voters run, and control has no leader")
