@@ -1,5 +1,8 @@
 """Angles so large that a reader would round any sum with them."""
 
+import json
+import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -94,3 +97,19 @@ def test_a_frequency_in_a_files_own_gate_is_no_huge_angle() -> None:
     before, after = (QuantumCircuit.from_qasm_file(it) for it in FILES)
     assert "ev" not in after.count_ops()
     assert Operator(before).equiv(Operator(after))
+
+
+def test_a_cheaper_result_of_0_4_0_is_not_lost() -> None:
+    released = Path(__file__).parents[2] / "crates/regraft/tests/local/released/statements"
+    name = "large_angle_in_a_long_search"
+    Path("out").mkdir()
+    shutil.copy(released / f"in/{name}.qasm", "a.qasm")
+    for ending in ("qasm", "proof"):
+        shutil.copy(released / f"out/{name}.{ending}", f"out/a.{ending}")
+    # Git keeps no extended attributes.
+    for key, value in json.loads((released / f"out/{name}.seals.json").read_text()).items():
+        os.setxattr("out/a.proof", key, bytes.fromhex(value))
+    earlier = Path("out/a.qasm").read_text()
+    said = run("optimize a.qasm --out out --threads 1 --max-whole 100 --tries 1").stderr
+    assert earlier in [it.read_text() for it in Path("out").glob("a.qasm*")]
+    assert "is cheaper" in said

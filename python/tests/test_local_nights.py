@@ -35,6 +35,17 @@ def test_gain_survives_a_night_with_other_options(options: str) -> None:
     promise(carried >= earlier, (carried, earlier))
 
 
+def test_gain_survives_a_night_that_cannot_start_from_a_link_named_latest() -> None:
+    write_circuit("in/a.qasm", 8, toffolis(8, 8, 1) * 3)
+    run("optimize in --out monday --threads 1 --tries 30k")
+    Path("latest").symlink_to("monday")
+    assert run("optimize absent --out tuesday --tries 1 --from latest", check=False).returncode == 2
+    run("optimize in --out wednesday --threads 1 --tries 1 --from tuesday")
+    earlier, carried = gain(reported("monday")[0]), reported("wednesday")[0]["carried"]
+    assert earlier > 0
+    promise(carried >= earlier, (carried, earlier))
+
+
 @pytest.mark.parametrize("turns", [4, 7])
 def test_more_repeats_of_a_block_keep_the_carried_gain(turns: int) -> None:
     for seed in range(6):

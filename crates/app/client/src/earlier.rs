@@ -107,6 +107,12 @@ fn least_cost_of(result: &Sliced, original: &Original, proof: &Path) -> Cost {
     lowered.min(written)
 }
 
+/// Whether the release that wrote `proof` is known to have read `original` as this one does. 0.4.0 lowered a call with
+/// a huge angle.
+fn was_read_alike(original: &Original, proof: &Path) -> bool {
+    seal::reported_cost(proof).is_some() && !original.given().frame.keeps_a_huge_call()
+}
+
 /// Whether a `circuit` and the `source` beside it show without being verified that they are [`Earlier::OfAnotherInput`].
 pub(crate) fn is_of_another_input(original: &Original, circuit: &Path, source: &Source) -> bool {
     let proof = &source.path;
@@ -117,7 +123,7 @@ pub(crate) fn is_of_another_input(original: &Original, circuit: &Path, source: &
             .outline()
             .is_ok_and(|it| !it.has_layout && !it.has_zeros)
     };
-    seal::reported_cost(proof).is_some()
+    was_read_alike(original, proof)
         && is_other()
         && seal::check(proof, circuit) == Seal::Intact
         && (original.given().frame.kept_calls().is_empty()
@@ -250,7 +256,7 @@ pub(crate) fn examine(
                     true => Earlier::OfUseIfCheaper(
                         "is cheaper, but was made with another rule library".into(),
                     ),
-                    false if seal::reported_cost(proof).is_some() => Earlier::OfAnotherInput,
+                    false if was_read_alike(original, proof) => Earlier::OfAnotherInput,
                     false => Earlier::OfUseIfCheaper(
                         "is cheaper, and may be of this input as an earlier release read it".into(),
                     ),

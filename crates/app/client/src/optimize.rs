@@ -21,9 +21,7 @@ use crate::{huge, lockstep, outcome, own_reports, timed};
 /// Leaves word in `out` that it goes on `from` another folder, so that a later run finds that folder's gain even
 /// if this one never begins. Call it before anything that may fail.
 pub fn link_folders(out: &Path, from: &Path) {
-    // On a cluster that name is a job.
-    if from != "latest"
-        && from.is_dir()
+    if from.is_dir()
         && out.canonicalize().ok() != from.canonicalize().ok()
         && create_folder(out).is_ok()
     {

@@ -311,6 +311,9 @@ impl<'a> Relocation<'a> {
 fn read_back(frame: &Frame, circuit: &Circuit, gate_set: &Basis) -> Result<Program, Immovable> {
     let mut text = Vec::new();
     write_qasm(frame, circuit, gate_set, &mut text).map_err(|it| unwritable(&it))?;
+    if frame.has_lowered_a_huge_call() {
+        text = crate::as_of_0_4_0(&text);
+    }
     let (mut read, _) =
         read_qasm_as_in(&text, gate_set, Era::Third).map_err(|it| unwritable(&it))?;
     let [ours, theirs] =

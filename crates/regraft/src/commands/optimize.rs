@@ -76,8 +76,10 @@ fn run_job(args: Args, standing: Arc<Standing>) -> anyhow::Result<ExitCode> {
     if args.tries.is_none() {
         outlet::end_by(Instant::now() + args.time);
     }
-    // Even the threads may fail to start.
-    if let Some(from) = &args.recipe.from {
+    // Even the threads may fail to start. On a cluster `latest` is a job.
+    if let Some(from) = &args.recipe.from
+        && (args.cluster.is_none() || from.as_os_str() != "latest")
+    {
         regraft_client::link_folders(&args.out, from);
     }
     let threads = args.threads.map_or_else(

@@ -7,6 +7,7 @@ use crate::harness::{Desk, stderr};
 
 const HEADER: &str = "OPENQASM 3.0;\ninclude \"stdgates.inc\";\nqubit[8] q;\n";
 const LINE: &str = "0 1\n1 2\n2 3\n";
+const FREE: &str = "--coupling line.map --layout free";
 
 /// The result of `body`, which must verify.
 fn optimized(desk: &Desk, body: &str, options: &str) -> String {
@@ -80,6 +81,7 @@ fn a_right_result_of_0_4_0_still_verifies() {
         ("busy_in_both_branches", ""),
         ("classical_call_in_a_barrier", "--zero all"),
         ("large_angle_alone", ""),
+        ("large_angle_placed", FREE),
         ("large_angle_in_u3", ""),
         ("large_angles_cancelled", ""),
         ("large_angle_in_an_unchanged_u3", ""),
@@ -88,6 +90,14 @@ fn a_right_result_of_0_4_0_still_verifies() {
     ] {
         released(name).succeed(&format!("verify a.qasm out/a.qasm out/a.proof {options}"));
     }
+}
+
+#[test]
+fn a_sum_with_a_huge_angle_is_refused_if_0_4_0_made_it_while_placing() {
+    let desk = released("large_angle_in_a_placed_sum");
+    let verdict = desk.run(&format!("verify a.qasm out/a.qasm out/a.proof {FREE}"));
+    assert_eq!(verdict.status.code(), Some(1));
+    assert!(stderr(&verdict).contains("readers round the sum"));
 }
 
 #[test]

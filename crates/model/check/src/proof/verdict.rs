@@ -80,21 +80,30 @@ pub struct Refused {
 /// What a proof shows, then [`Accepted::read_alike`], and the three flags of [`Accepted`] in their order.
 type Examined = (Verified, Result<(), ProofError>, [bool; 3]);
 
-/// Follows a proof from the circuit that its diffs `start` from. Also returns [`Accepted::read_alike`]. The frame is
-/// that of the file which was `given`.
+/// Follows a proof from the circuit that its diffs `start` from. Also returns [`Accepted::read_alike`].
 fn lead(
     checker: &Checker,
     (start, output): (&Program<impl Gates>, &Program<impl Gates>),
-    (proof, coupling, is_early, given): (&[u8], Option<&Coupling>, bool, &Frame),
+    (proof, coupling, is_early): (&[u8], Option<&Coupling>, bool),
 ) -> Result<(Verified, Result<(), ProofError>), ProofError> {
     let verified = verify_placed(checker, (start, output), proof, coupling)?;
+    Ok((verified, check_read_alike(start, output, is_early)))
+}
+
+/// Checks that nothing was added to a huge angle between `unplaced` and `output`. Placing may add to one too. The frame
+/// is that of the file which was `given`.
+fn check_huge_angles(
+    unplaced: &impl Gates,
+    output: &Program<impl Gates>,
+    given: &Frame,
+) -> Result<(), ProofError> {
     let written = HugeAngles::of(&output.circuit).map(|it| it.without(output.frame.huge_sums()));
-    if written.is_some_and(|it| it.has_a_sum_beyond(&start.circuit, given.huge_sums()))
-        || given.has_lowered_a_huge_call() && loses_a_huge_angle(&start.circuit, &output.circuit)
+    if written.is_some_and(|it| it.has_a_sum_beyond(unplaced, given.huge_sums()))
+        || given.has_lowered_a_huge_call() && loses_a_huge_angle(unplaced, &output.circuit)
     {
         return Err(ProofError::RoundedAngle);
     }
-    Ok((verified, check_read_alike(start, output, is_early)))
+    Ok(())
 }
 
 /// An `error` that names two qubits of a subroutine of `frame`, with those that it is called on instead.
@@ -139,13 +148,17 @@ fn examine<G: Gates>(
     let is_early = ProofFile::read(proof).is_ok_and(|file| !file.orders_measurements);
     let two_way = (coupling.filter(|_| map.is_none() && is_early)).map(Coupling::undirected);
     let coupling = two_way.as_ref().or(coupling);
-    let terms = (proof, coupling, is_early, &input.program.frame);
+    let terms = (proof, coupling, is_early);
     let (mut verified, read_alike) = match (&placed, &reduced) {
         (Some(placed), _) => lead(checker, (&placed.program, output), terms),
         (None, Some(reduced)) => lead(checker, (&reduced.program, output), terms),
         (None, None) => lead(checker, (&input.program, output), terms),
     }
     .map_err(|error| as_called(error, start, coupling))?;
+    match &reduced {
+        Some(it) => check_huge_angles(&it.program.circuit, output, &input.program.frame),
+        None => check_huge_angles(&input.program.circuit, output, &input.program.frame),
+    }?;
     map.map_or(Ok(()), |map| check_fences(map, [given, &output.frame]))?;
     let read_alike = read_alike.and(check_defined(&input.program.frame, &output.frame));
     let flags = [

@@ -1,0 +1,9 @@
+OPENQASM 2.0;
+include "qelib1.inc";
+qreg q[4];
+cx q[1],q[2];
+cx q[0],q[1];
+h q[0];
+barrier q[0];
+rz(3.141592653589793/4+100000000000000000.0) q[0];
+barrier q[0];
