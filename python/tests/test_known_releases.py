@@ -1,4 +1,4 @@
-"""Known issues of right results that 0.4.0 wrote. Each folder in `released` has one."""
+"""Right results that 0.4.0 wrote, and their known issues. Each folder in `released` has one."""
 
 import shutil
 from pathlib import Path
@@ -21,6 +21,5 @@ def test_known_issue_a_released_result_that_doubled_a_large_angle_is_refused() -
     must_verify("doubled-angle")
 
 
-@unsteady_issue
-def test_known_issue_a_released_braket_result_with_a_kept_ccz_is_refused() -> None:
+def test_a_released_braket_result_with_a_kept_ccz_verifies() -> None:
     must_verify("kept-ccz")

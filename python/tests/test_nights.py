@@ -115,6 +115,16 @@ def test_a_cluster_gives_a_result_for_an_rzz_of_zero(cluster: Cluster) -> None:
     run("verify a.qasm out/a.qasm out/a.proof")
 
 
+def test_a_job_that_reads_a_huge_angle_as_0_4_0_did_can_be_fetched(cluster: Cluster) -> None:
+    write_circuit("plain.qasm", 2, ["rz(1e10) q[0];", *["cx q[0],q[1];"] * 2])
+    # A job of 0.4.0 has its input read behind this mark.
+    Path("a.qasm").write_text("/* regraft_as_of_0_4_0 */" + Path("plain.qasm").read_text())
+    said = finish(cluster, submit(cluster, "a.qasm --time 5s"), "out")
+    assert "not written" not in said
+    in_time(reported("out"), "the result")
+    run("verify plain.qasm out/a.qasm out/a.proof")
+
+
 def test_fetch_short_of_memory_leaves_no_parts_and_no_old_report(
     cluster: Cluster,
 ) -> None:

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use regraft_check::{LayoutTerms, Lowered, ProofError, Verified, judge, layout_block};
 use regraft_circuit::{Angle, FileBytes, SlicedCircuit};
-use regraft_qasm::{Era, Program, read_sliced_as_in};
+use regraft_qasm::{Era, Program, as_of_0_4_0, read_sliced_as_in};
 use regraft_report::{CircuitReport, Counts};
 use regraft_rules::Library;
 
@@ -91,6 +91,8 @@ fn verify(
             zeros: original.given().known_zeros.clone(),
         })
     };
+    let marked = (original.given().frame.has_lowered_a_huge_call()).then(|| as_of_0_4_0(result));
+    let result = marked.as_deref().unwrap_or(result);
     let mut read = None;
     let verdict = judge(library, proof, read_input, |gates| {
         let it = read_sliced_as_in(result, gates, MAX_WHOLE_GATES, original.frame.era())?;
@@ -124,6 +126,8 @@ fn lowered(
         return Ok(given.sliced_program());
     }
     let marked = given.frame.kept_gates().imposed_on(text)?;
+    let text = marked.as_deref().unwrap_or(text);
+    let marked = (given.frame.has_lowered_a_huge_call()).then(|| as_of_0_4_0(text));
     let text = marked.as_deref().unwrap_or(text);
     let read = |era| read_sliced_as_in(text, lowering.gate_set(), MAX_WHOLE_GATES, era);
     let program = read(given.frame.era())?.program;

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use regraft_check::{MeasurementOrder, ProofError, compare};
 use regraft_circuit::{Circuit, in_written_order};
 use regraft_files::{self as files, Staged};
-use regraft_qasm::{Basis, Frame, Program, read_qasm_as_in, write_qasm};
+use regraft_qasm::{Basis, Frame, Program, as_of_0_4_0, read_qasm_as_in, write_qasm};
 
 use crate::device::Form;
 use crate::original::Original;
@@ -70,10 +70,13 @@ fn read_back(file: &Staged) -> anyhow::Result<Vec<u8>> {
 }
 
 fn check(
-    text: Vec<u8>,
+    mut text: Vec<u8>,
     (frame, circuit, gates): (&Frame, &Circuit, &Basis),
     order: Option<MeasurementOrder>,
 ) -> anyhow::Result<Program> {
+    if frame.has_lowered_a_huge_call() {
+        text = as_of_0_4_0(&text);
+    }
     let read = read_qasm_as_in(&text, gates, frame.era());
     let (read, _) = read.map_err(|error| anyhow!("it cannot be read: {error}"))?;
     drop(text);

@@ -98,7 +98,7 @@ pub(crate) fn read_packing(
                 (registers, may_be_brakets) = (Registers::default(), false);
             } else if let Some(more) = reader.opened.seals.if_broken() {
                 (registers, sealed) = (Registers::default(), more);
-            } else if let Some(narrower) = reader.narrower_opening(cursor.era) {
+            } else if let Some(narrower) = reader.narrower_opening() {
                 (registers, opening) = (Registers::default(), narrower);
             } else if reader.registers.is_complete || !has_missed_a_register {
                 let stricter = reader.stricter_aliasing();

@@ -6,8 +6,6 @@ use std::ops::Range;
 use rustc_hash::FxHashSet;
 
 use super::Reader;
-use crate::dialect::Dialect;
-use crate::era::Era;
 use crate::error::Result;
 use crate::keywords::is_in_angles;
 use crate::lexer::Cursor;
@@ -127,17 +125,8 @@ impl<'a> Reader<'a> {
             .any(|it| it == name || self.dialect.spelling(it) == name)
     }
 
-    /// Whether a result spells a kept `ccz` with modifiers, under which its pairs are not known.
-    fn gets_unknown_pairs(&self) -> bool {
-        let fences = &self.lowered.fences;
-        self.kept_gates().names().any(|it| it == "ccz")
-            && fences.named.iter().any(|it| it.name == "ccz")
-            && !self.scope.defines("ccz")
-            && self.final_dialect(fences) == Dialect::Braket
-    }
-
     /// The fewer blocks that may be bodies, if the file has shown that its bodies are not safe, or too large.
-    pub(super) fn narrower_opening(&self, era: Era) -> Option<Opening> {
+    pub(super) fn narrower_opening(&self) -> Option<Opening> {
         // A gate that is written where such a name is hidden would be another.
         let is_in_gates = |name: &&str| {
             self.registers.holds(name).is_some()
@@ -158,9 +147,7 @@ impl<'a> Reader<'a> {
             return Some(Opening::None);
         }
         // Gates on two formal qubits change places, and so must be on two qubits.
-        let is_doubtful = pairs.pairs.has_unknown
-            || pairs.may_pass_a_qubit_twice
-            || era == Era::Current && !opened.formals.is_empty() && self.gets_unknown_pairs();
+        let is_doubtful = pairs.pairs.has_unknown || pairs.may_pass_a_qubit_twice;
         (is_doubtful && !opened.formals.is_empty()).then_some(Opening::OutsideSubroutines)
     }
 }
