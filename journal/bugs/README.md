@@ -805,6 +805,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A rerun kept an earlier release's result with more T gates than its input](kept-result-had-more-t-gates.md)
 - [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
 - [`--from` dropped the layout of a file with blocks](layout-of-a-file-with-blocks-was-dropped.md)
+- [A local `--from latest` left no mark](local-from-latest-left-no-mark.md)
 - [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
 - [A night that could not begin broke the chain of folders](missing-input-broke-the-chain.md)
 - [What a user had added inside a report was overwritten](notes-inside-a-report-lost.md)
@@ -814,6 +815,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A postponed night ended without the gain of its `--from`](postponed-night-ends-without-its-from.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
+- [A cheaper result of 0.4.0 with a huge angle was replaced](result-with-a-huge-angle-was-replaced.md)
 - [The `--rewrites` file outgrew its reader](rewrites-file-outgrew-its-reader.md)
 - [A file of rewrites was replaced without a copy](rewrites-file-replaced.md)
 - [A damaged proof could be kept as checked](rotten-proof-kept.md)
@@ -832,6 +834,7 @@ It had stored less, or meant something else.
 - [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
 - [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
 - [`fetch --inputs` refused the file of a job that `a729cc34` had placed](fetch-refused-the-file-of-a-placed-job.md)
+- [A finished job of 0.4.0 with a huge angle could not be fetched](finished-job-with-a-huge-angle-was-not-fetched.md)
 - [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
 - [New kinds of entry under an old format's number](new-entries-under-an-old-format.md)
 - [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](old-file-forgets-few-hosts.md)
@@ -840,6 +843,7 @@ It had stored less, or meant something else.
 - [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
 - [An old `owner` file was believed too much and too little](old-owner-file-misread.md)
 - [`verify` refused a right result of 0.4.0 with a huge `u3`](old-result-with-a-huge-u3-is-refused.md)
+- [`verify` refused a placed result of 0.4.0 with a huge angle](placed-result-with-a-huge-angle-was-refused.md)
 - [An earlier release's right result was refused, and a rerun replaced it](released-lowering-refused.md)
 - [A release's cheaper placed result gave way to a dearer one](released-placed-result-was-replaced.md)
 - [`verify` refused right results of earlier releases](right-old-results-refused.md)

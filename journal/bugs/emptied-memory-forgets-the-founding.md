@@ -8,4 +8,4 @@
 
 **Fix.** None yet: it is [open](../../README.md#known-issues).
 
-**Test.** `known_issue_wiped_nodes_with_fresh_keys_found_an_empty_cluster`, which is expected to fail.
+**Test.** `known_issue_wiped_nodes_with_fresh_keys_found_an_empty_cluster`, which is expected to fail. It empties the memory while the nodes are down.
