@@ -356,6 +356,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A new disk held every circuit in memory, and libraries stayed for good](node-growth.md)
 - [A batch within the limits aborted every node](node-memory-unbounded.md)
 - [A route that outgrew its node was tried for ever](overgrown-route-was-tried-for-ever.md)
+- [Bulky circuits kept a small one out](bulky-circuits-kept-a-small-one-out.md)
 - [A passing lack of disk, descriptors or a large node failed a circuit for good](passing-trouble-failed-a-circuit.md)
 - [Placing and fences took memory that was not counted](placing-and-fences-took-uncounted-memory.md)
 - [Dense QAOA and ZZ circuits aborted nodes and batches](proofs-outgrew-the-memory.md)

@@ -15,6 +15,8 @@ use crate::legacy::Trouble;
 use crate::progress::Holdup;
 use crate::state::State;
 
+/// A circuit is bulky if its owner takes more than one part in so many of the largest node.
+const BULKY_PART: u64 = 4;
 const ALTERNATES: usize = 8;
 /// About what a gate takes in its owner, and how many times that in five replicas with room for their rounds.
 const OWNER_BYTES_PER_GATE: u64 = 250;
@@ -206,16 +208,22 @@ impl Decisions {
     }
 
     fn fill(&mut self, state: &State, mut vacancies: Vec<Vacancy>, planner: &Planner, now_ms: u64) {
+        let mut nodes = candidates(state, planner);
+        nodes.retain(|it| !planner.spared.contains(&it.id) && !planner.has_ended(it.id, now_ms));
+        // Once a bulky circuit has been given back, its like would fill a node in turn, and keep all others out.
+        let most_bytes = nodes.iter().map(|it| it.memory_bytes).max().unwrap_or(0);
+        let is_bulky = |it: &Vacancy| it.bytes > most_bytes / BULKY_PART;
+        let has_come_back = |it: &Vacancy| state.trouble(it.fence.circuit).is_some();
+        let bulky_go_last = vacancies.iter().any(|it| is_bulky(it) && has_come_back(it));
         vacancies.sort_by_cached_key(|it| {
             let job = &state.jobs()[&it.fence.circuit.job];
             let priority = Reverse(job.submission.priority);
             let is_new = job.circuits[it.fence.circuit.place as usize]
                 .rounds
                 .is_empty();
-            (priority, job.deadline_ms(), is_new, Reverse(it.bytes))
+            let size = (bulky_go_last && is_bulky(it), Reverse(it.bytes));
+            (priority, job.deadline_ms(), is_new, size)
         });
-        let mut nodes = candidates(state, planner);
-        nodes.retain(|it| !planner.spared.contains(&it.id) && !planner.has_ended(it.id, now_ms));
         let (steady, has_nodes) = (SteadyRoom::of(state, &nodes), !nodes.is_empty());
         let mut room = Room::of(state, &mut nodes, now_ms);
         let priority = |it: &Vacancy| state.jobs()[&it.fence.circuit.job].submission.priority;

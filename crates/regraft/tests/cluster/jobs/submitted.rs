@@ -555,6 +555,10 @@ fn a_repeated_submission_is_the_same_by_its_texts_and_options_alone() {
     cluster.kill("node2");
     fs::remove_file(obstacle).unwrap();
     cluster.up(3);
+    let probe = crate::harness::Probe::new(&cluster);
+    eventually("control no longer takes that node for full", || {
+        probe.condition("node2") == Some(regraft_control::Condition::Up)
+    });
     let options = ["--time=10m", "--id=monday"];
     let job = Submitted::new(&cluster, &options);
     assert_eq!(job.status()["circuits"]["uploaded"], 1);
