@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
-use regraft_search::{Searcher, Stages};
+use regraft_search::{Effort, Searcher, Stages};
 
 use crate::circuits::{EIGHTH, circuit, cx, disguised, gadget, h, random, rz, x};
 use crate::judge::{Judge, memory, tries};
@@ -426,6 +426,38 @@ fn offers_second_lap((input, coupling): (Circuit, Coupling)) -> bool {
 fn a_first_pass_is_left_between_laps_only_if_a_crowd_could_share_the_next() {
     assert!(!offers_second_lap(routed(&layers(30, 3, 1), 6)));
     assert!(offers_second_lap(routed(&layers(36, 100, 1), 6)));
+}
+
+/// The judge after a quick first lap, and what its steward then knows.
+fn opened((input, coupling): (Circuit, Coupling)) -> (Judge, Effort) {
+    let mut judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let (mut search, mut effort) = (judge.open(&mut searcher), Effort::default());
+    search.allow_stay(100 * judge.cost().gates as u64);
+    while !effort.wants_large_tiles() || search.is_engaged() {
+        let harvest = search.run(&mut searcher, tries(1));
+        judge.take(&harvest);
+        effort.merge_routing(&harvest.effort, judge.cost().gates as usize);
+    }
+    (judge, effort)
+}
+
+#[test]
+fn nothing_comes_between_the_laps_of_a_crowds_tile() {
+    const STAY: u64 = 4_000_000;
+    let (mut judge, effort) = opened(routed(&layers(30, 3, 1), 6));
+    let mut searcher = Searcher::new(memory(), 2);
+    let mut search = searcher.open(judge.tile(), judge.ledger.coupling().cloned(), effort);
+    let mut spent = 0;
+    while spent < STAY / 2 {
+        search.allow_stay(STAY - spent);
+        let harvest = search.run(&mut searcher, tries(1));
+        judge.take(&harvest);
+        let stages = Vec::from_iter(harvest.stages.0.keys());
+        assert!(stages == ["routing"], "{stages:?} after {spent} tries");
+        assert!(search.is_engaged(), "it is left after {spent} tries");
+        spent += harvest.tries;
+    }
 }
 
 /// Rounds of gadgets on random pairs, which commute, each with a layer of rotations that do not.
