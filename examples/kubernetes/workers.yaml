@@ -10,7 +10,7 @@ spec:
     metadata:
       labels: {app: regraft, role: worker}
     spec:
-      # On SIGTERM a worker saves its gain, and leaves within 20 s.
+      # On SIGTERM a worker saves its gain, and leaves within 18 s.
       terminationGracePeriodSeconds: 30
       securityContext: {runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch}
       automountServiceAccountToken: false
