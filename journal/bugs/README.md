@@ -80,6 +80,8 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [A fresh read passed over a spare that was slow or cut off](fresh-reads-passed-over-spares.md)
 - [A beaten answer was called fresh](fresh-without-evidence.md)
 - [`status --wait` did not wait for a deleted job's copies](hidden-job-was-not-waited-for.md)
+- [A result is `incomplete` though no disk is lost](incomplete-with-no-loss.md)
+- [A large cluster places its first groups behind slow links](large-cluster-places-blind.md)
 - [The library of a kept job was removed while its folder was away](library-pruned-on-a-guess.md)
 - [What was left after five lost disks passed for all](lost-catalogue-looked-whole.md)
 - [An empty file `inputs` showed that a disk had never purged a group](lost-marks-were-a-witness.md)
@@ -137,6 +139,7 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [`cluster recover` adopted the log of an upgrade that had been undone](recover-adopted-an-undone-upgrade.md)
 - [A refused folder was changed, now and then](refused-folder-was-tidied.md)
 - [After a restore of the whole cluster, nodes were `recovering` for ever](restore-leaves-unlisted-groups.md)
+- [A whole restore passes for a blackout](restore-passes-for-a-blackout.md)
 - [A whole restore refused a voter that came over 15 s late](restore-refused-a-late-voter.md)
 - [Restored founders of a cluster that had grown ran a second control](restored-founders-ran-a-second-control.md)
 - [A job that outlived a restore gained nothing more](restored-job-searches-lost-round.md)
@@ -153,6 +156,7 @@ A folder had gone back, had missed a restore, or came from a copy of the cluster
 - [Asking for one job back brought another too](undeleting-brought-back-another-job.md)
 - [An upgrade from 0.4.0 passed for a restore](upgrade-passed-for-a-restore.md)
 - [A whole restore refused the copies of nodes with no vote](whole-restore-refused-later-copies.md)
+- [A worker that runs through a whole restore exits](worker-exits-in-a-restore.md)
 
 ### Damage was misjudged
 
@@ -185,6 +189,7 @@ A checksum, a failed read or a failed sync led to the wrong repair.
 What it knew was lost when it died or handed over, or when a command was repeated.
 
 - [A group that was lost whole left its owner the only holder of the best](a-lost-group-left-its-owner-the-only-holder.md)
+- [The running circuits of an adopted job end stale](adopted-circuits-end-stale.md)
 - [An adopted job lost its `--name` and `--keep`](adopted-job-lost-its-terms.md)
 - [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [An emptied `/dev/shm` forgets that the cluster was founded](emptied-memory-forgets-the-founding.md)
@@ -193,6 +198,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [`jobs` goes back for a moment after a recovery](jobs-goes-back-after-a-recovery.md)
 - [The diffs of a round that a recovery had lost counted in no result](lost-round-did-not-count.md)
 - [A circuit whose upload a recovery had lost failed, though it had diffs](lost-upload-failed-a-circuit.md)
+- [A new leader starts a postponed job's `--keep` anew](new-leader-starts-keep-anew.md)
 - [A recovery with no log of control could not read imported jobs](recovery-could-not-read-imported-jobs.md)
 - [A recovery deposed the last holder of a circuit's gain](recovery-deposed-the-last-holder.md)
 - [A carried circuit never left a lost group](carried-circuit-never-moved.md)
@@ -236,6 +242,7 @@ A node that answered could not save, search or reach its peers.
 - [Any download on its node kept a worker with a stuck steward](download-hid-a-stuck-steward.md)
 - [A node stayed with a catalogue replica that was cut off or stalled](followed-lagging-catalogue.md)
 - [A group that answered and could not save was called busy, and is not moved](group-that-answers-and-cannot-save.md)
+- [An owner that hangs or starves is not always replaced](hung-owner-is-not-noticed.md)
 - [`--min-gain` never ended a circuit whose owner could not reach its steward](min-gain-needed-the-steward.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
@@ -355,6 +362,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [New jobs used up the reserve of a full catalogue, and then none could be deleted](new-jobs-ate-the-reserve.md)
 - [A new disk held every circuit in memory, and libraries stayed for good](node-growth.md)
 - [A batch within the limits aborted every node](node-memory-unbounded.md)
+- [Circuits of one priority take no turns at the memory](one-priority-takes-no-turns.md)
 - [A route that outgrew its node was tried for ever](overgrown-route-was-tried-for-ever.md)
 - [Bulky circuits kept a small one out](bulky-circuits-kept-a-small-one-out.md)
 - [A passing lack of disk, descriptors or a large node failed a circuit for good](passing-trouble-failed-a-circuit.md)
@@ -382,9 +390,11 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A client that ended for lack of memory filled the rest with threads](threads-took-the-last-memory.md)
 - [Turns for reading failed three kinds of batch that had fitted](turns-for-reading-refused-what-fitted.md)
 - [Each job that was had back made the catalogue five times as long](undeleting-multiplied-the-catalogue.md)
+- [A piece with no owner is not postponed](unowned-piece-is-not-postponed.md)
 - [An input that was too large to be read aborted its batch](unreadable-input-lost-its-batch.md)
 - [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
 - [`verify` and `fetch` ended badly when short of memory](verify-and-fetch-short-of-memory.md)
+- [A circuit that waits for holders can keep its owner](waiting-circuit-keeps-its-owner.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 
 ### A wait had the wrong length
@@ -392,14 +402,17 @@ Something grew outside the budget, or a passing lack of room was taken for final
 It was fixed where the work was not, it had no end, or the plan of the time left some work out.
 
 - [A clock made results final](a-clock-made-results-final.md)
+- [A blackout at the deadline gives the bare input](blackout-at-the-deadline-gives-the-input.md)
 - [Deaths in turn outran repair](deaths-in-turn-outran-repair.md)
 - [A dropped copy kept restarted nodes from being ready](dropped-copy-kept-nodes-unready.md)
 - [After a recovery, a circuit waited for the nodes that were given up](ended-round-waited-for-given-up-nodes.md)
 - [A far cluster returned bare inputs](far-cluster-returned-bare-inputs.md)
 - [A region with two stale replicas never ended](partly-stale-region-never-ended.md)
 - [`cluster recover` blamed the links of voters that were just starting](recovery-blamed-starting-voters.md)
+- [A short job fails if the leader has just fallen silent](short-job-meets-a-silent-leader.md)
 - [A slow machine lost its laps of routing](slow-machine-lost-its-laps.md)
 - [A circuit whose replicas go on stale is never cut again](stale-regions-are-never-cut.md)
+- [Stalled disks make `optimize` late](stalled-disks-make-optimize-late.md)
 - [A stand-in waited for a majority that it did not need](stand-in-waited-for-a-majority.md)
 - [`store export` never got an answer over a slow link](export-over-a-slow-link.md)
 - [A worker on a slow link asked for ever more first passes, and got none](asks-flooded-a-slow-link.md)
@@ -589,6 +602,7 @@ Scopes, definitions and names that clash.
 - [A file with two kinds of renamed gate gets no result (open)](renamed-fences-sort-otherwise.md)
 - [A file with two kinds of renamed gate got no result](renamed-gates-sort-otherwise.md)
 - [A free layout renamed qubits by bare tokens](statements-renamed-by-tokens.md)
+- [A gate with two controls does not follow a layout](two-controls-do-not-follow-a-layout.md)
 - [An `unchanged` result was lowered](unchanged-result-was-lowered.md)
 - [`--zero` took a subroutine for the standard gate of its name](subroutine-taken-for-a-diagonal-gate.md)
 - [A reset of a whole register refused a free layout](whole-reset-refused-a-layout.md)
@@ -762,6 +776,7 @@ Overflows, quadratic time and plans that could not be proved.
 - [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
 - [A library that defines `h` with T gates raised the T count](defined-gate-hid-rotations.md)
 - [Sums of symbols took memory as the square of the circuit](long-sums.md)
+- [Table look-ups keep more gates than with 0.3.0](look-ups-keep-more.md)
 - [The sizes of mirror batches overflowed](mirror-sizes-overflowed.md)
 - [`--regions 2` on a circuit of one gate did not end early](more-regions-than-gates.md)
 - [Nodes did not route with the built-in library](nodes-did-not-route.md)
@@ -778,6 +793,8 @@ Overflows, quadratic time and plans that could not be proved.
 - [A batch of thousands was not read in time under a hardware library](speller-for-each-input.md)
 - [Spelling many parameters took quadratic time](spelling-overruns-time.md)
 - [Plans of `stacks` that went unproved](stacks-unproved.md)
+- [A steward was busy long after its job](steward-busy-after-its-job.md)
+- [A stopped job keeps more gates than a short one](stopped-job-keeps-more.md)
 
 ## Files, reports and tests
 
@@ -801,10 +818,12 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [`optimize --force` without control replaced a cheaper result](forced-run-replaced-a-cheaper-result.md)
 - [A user's own report was replaced](foreign-report-replaced.md)
 - [`--from` failed inputs that a cold run optimises](from-failed-sound-inputs.md)
+- [Two more ways to lose the work of `--from`](from-has-two-more-gaps.md)
 - [A proof that would have served was passed over](good-proof-was-passed-over.md)
 - [A kept result did not suit the run's map](kept-result-did-not-suit-the-map.md)
 - [A rerun kept an earlier release's result with more T gates than its input](kept-result-had-more-t-gates.md)
 - [A kept result had the idle qubits of another input](kept-result-idle-qubits.md)
+- [`--from latest` hides the gain of the job before](latest-hides-the-job-before.md)
 - [`--from` dropped the layout of a file with blocks](layout-of-a-file-with-blocks-was-dropped.md)
 - [A local `--from latest` left no mark](local-from-latest-left-no-mark.md)
 - [The mark of a bad night went before all gain was carried](mark-went-before-all-was-carried.md)
@@ -813,6 +832,7 @@ The output folder, `--from` or `--rewrites` misjudged what a file was worth.
 - [A proof under an old name hid a later one, whose gain was then lost](old-name-hid-a-later-proof.md)
 - [A rerun with an imported library replaced a cheaper result, with no copy](other-numbering-of-gates.md)
 - [A night with other options forgot earlier gain](other-options-forgot-earlier-gain.md)
+- [`--from` carries nothing to a huge circuit](pieces-carry-nothing.md)
 - [A postponed night ended without the gain of its `--from`](postponed-night-ends-without-its-from.md)
 - [A renumbering that exchanged blocks of one shape lost gain](renumbering-exchanged-like-blocks.md)
 - [A rerun lost an edited circuit, or a cheaper result](rerun-lost-edited-and-cheaper-results.md)
@@ -835,10 +855,12 @@ It had stored less, or meant something else.
 - [`store export` of a region said "the data ends too soon"](export-of-a-region.md)
 - [`store export` refused the circuits of jobs and of earlier releases](export-with-another-library.md)
 - [`fetch --inputs` refused the file of a job that `a729cc34` had placed](fetch-refused-the-file-of-a-placed-job.md)
+- [`fetch` writes a result whose values 0.3.0 has moved](fetch-writes-moved-values.md)
 - [A finished job of 0.4.0 with a huge angle could not be fetched](finished-job-with-a-huge-angle-was-not-fetched.md)
 - [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
 - [New kinds of entry under an old format's number](new-entries-under-an-old-format.md)
 - [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](old-file-forgets-few-hosts.md)
+- [A running job of 0.4.0 fails on a verbatim box's subroutine](old-job-fails-on-a-verbatim-subroutine.md)
 - [`fetch` of an earlier release's job went against its input's directions](old-job-lost-directions.md)
 - [`fetch` returned an earlier release's job that was not equal to its input](old-job-misread.md)
 - [`fetch` of an earlier job with swaps went against a one-way map](old-job-with-swaps.md)
@@ -902,7 +924,9 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [A time too short for an answer was blamed on the cluster](short-time-blamed-the-cluster.md)
 - [A job that overran said that no node has a search thread](slow-node-had-no-search-thread.md)
 - [A first pass that was starved in a job's last second passed for lack of time](starved-in-the-last-second.md)
+- [`status` advises a deletion that frees nothing](status-advises-a-useless-deletion.md)
 - [`status` compared readings of different times](status-compared-readings-of-different-times.md)
+- [`status` omits a kept log, and waits for an adopted job](status-omits-a-stray-log.md)
 - [`status` left spares out of a circuit's `groups`](status-omits-spares.md)
 - [`status` reported a loss while the holders were only away](status-reported-a-false-loss.md)
 - [`status` showed a cut circuit at no gates](status-showed-a-cut-circuit-at-zero.md)

@@ -19,3 +19,5 @@ So that test still puts a file in the pipe's place. It now feeds the pipe too, s
 **Cost.** An open file and the pipe's bytes on the disk until the job ends. `submit` has no folder, and keeps no copy.
 
 **Tests.** `a_circuit_that_cannot_be_saved_has_its_carried_gain_and_a_fault` as 0.3.0 has it, `an_input_from_a_pipe_has_a_result_if_its_cluster_dies_after_it_was_saved`, and three beside the code.
+
+`known_issue_a_long_pipe_is_not_sent_again` shows what is still open.

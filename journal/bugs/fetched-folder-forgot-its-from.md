@@ -13,3 +13,5 @@ Naming the whole earlier folder would be simpler, but the chain would grow by a 
 **Cost.** `fetch` reads one more manifest, and hashes the earlier folder's proofs. That folder must have the same path on the fetching machine.
 
 **Tests.** `test_a_fetched_folder_names_what_it_did_not_carry`.
+
+`known_issue_a_fetched_folder_forgets_an_earlier_one_on_another_path` shows what is still open.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `so_does_an_input_that_is_found_with_no_result`, of control alone.
+
+`known_issue_a_circuit_whose_upload_a_recovery_has_lost_is_called_failed` shows what is still open.

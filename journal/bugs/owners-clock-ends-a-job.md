@@ -6,6 +6,6 @@
 
 **Cause.** The owner turns the deadline into an instant of its own steady clock, and does not ask control when that has come.
 
-**Fix.** A search that ends over 5 s after its cutoff asks control for the time before it halts anything. If the time has not come, the owner resigns, and its successor goes on. The owner of a circuit in pieces does not ask.
+**Fix.** A search that ends over 5 s after its cutoff asks control for the time before it halts anything. If the time has not come, the owner resigns, and its successor goes on. The owner of a circuit in pieces does not ask, but waits for its pieces, whose owners do. In two runs with such a jump, its job of an hour went on.
 
 **Test.** `test_a_jump_of_the_owners_clock_ends_no_job`.

@@ -11,3 +11,5 @@
 **Cost.** A loop whose `store` did come first is refused too.
 
 **Tests.** `python/tests/test_qiskit_jumps.py`.
+
+`known_issue_a_pass_manager_refuses_a_loop_with_a_loose_store` shows what is still open.

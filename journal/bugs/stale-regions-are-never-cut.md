@@ -7,3 +7,5 @@
 **Cause.** By reading: a cut needs every region to be vouched for by all, which a stale region never is.
 
 **Fix.** None yet: it is [open](../../README.md#known-issues).
+
+`known_issue_a_circuit_with_stale_regions_is_not_cut_anew` shows what is still open.

@@ -11,3 +11,5 @@
 **Cost.** After a real recovery, a blackout in which half of the voters' disks go back unnoticed, while given-up voters return, now waits for an operator.
 
 **Tests.** `voters_that_a_recovery_has_left_out_speak_only_beside_a_stranger`, and with real nodes `nor_do_two_very_folders_of_four_that_were_recovered_together`.
+
+`known_issue_a_recovered_copy_that_starts_first_hides_a_job` shows what is still open.

@@ -17,3 +17,5 @@ Workers were refused likewise, and `status` did not miss them. A node that store
 **Cost.** One more call in the protocol, and the command `Outnumber`.
 
 **Tests.** `a_worker_joins_a_restored_cluster_from_the_folder_that_it_has` and `a_whole_restore_takes_the_copy_of_a_node_with_no_vote_that_is_later_than_all_logs`.
+
+`known_issue_a_whole_restore_takes_a_later_history_with_no_log` shows what is still open.

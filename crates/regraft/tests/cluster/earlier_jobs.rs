@@ -188,3 +188,26 @@ fn a_swap_in_a_job_of_0_2_0_with_no_map_does_not_make_its_pair_two_way() {
         "a gate goes against its pair"
     );
 }
+
+/// The job ran on `values.qasm`, with no map.
+#[test]
+#[should_panic(expected = "a wrong result is fetched")]
+fn known_issue_fetch_writes_a_result_whose_values_0_3_0_has_moved() {
+    let job = "2027-01-10T192152-befdd4185201ea64b8ef496e";
+    let stored = Stored::by(["bfebd4b7-values", job]);
+    if stored
+        .run(&format!("fetch {job} --out out"))
+        .status
+        .success()
+    {
+        let line = "verify values.qasm out/values.qasm out/values.proof --rules small.rules";
+        let mut verify = regraft();
+        verify.args(line.split(' '));
+        let verdict = verify
+            .current_dir(stored.cluster.path(""))
+            .output()
+            .unwrap();
+        let said = String::from_utf8(verdict.stderr).unwrap();
+        assert!(!said.contains("QDK"), "a wrong result is fetched");
+    }
+}

@@ -1,0 +1,11 @@
+OPENQASM 3.0;
+include "stdgates.inc";
+bool failed;
+bit seen;
+const int k = 1;
+qubit[2] q;
+x q[0];
+cx q[0], q[1];
+cx q[0], q[1];
+seen = measure q[0];
+failed = !bool(seen);
