@@ -95,7 +95,8 @@ def must(cluster: Cluster, line: str, lines: Iterable[Json] = ()) -> Reply:
 
 def submit(cluster: Cluster, options: str) -> str:
     sent = ask(cluster, f"submit {options}")
-    in_time(sent.code == 0 or not re.search("--time|in time|cannot reach", sent.stderr), "a job")
+    is_late = re.search("--time|in time|cannot reach|the circuit has finished", sent.stderr)
+    in_time(sent.code == 0 or not is_late, "a job")
     assert sent.code == 0, sent.stderr
     return sent.stdout.strip()
 
