@@ -56,7 +56,7 @@ def test_known_issue_a_circuit_with_stale_regions_is_not_cut_anew() -> None:
         job = submit(cluster, "a.qasm --time 80s --regions 8")
         go_on_stale(cluster, job)
         time.sleep(3)
-        in_time(first := first_row(cluster).get("round"), "the first round")
+        in_time(first := first_row(cluster).get("round") or 0, "the first round")
         is_cut = within(30, lambda: (first_row(cluster).get("round") or 0) > first)
     promise(is_cut, f"it is still in round {first}")
 
