@@ -17,6 +17,7 @@ from command_line import (
     toffolis,
     unsteady_issue,
     write_circuit,
+    write_line_map,
 )
 
 pytestmark = pytest.mark.usefixtures("empty_folder")
@@ -92,3 +93,20 @@ def test_known_issue_a_fetched_folder_forgets_an_earlier_one_on_another_path() -
     run("optimize all --out wednesday --threads 1 --tries 1 --from tuesday")
     carried = {it["name"]: it["carried"] for it in reported("wednesday")}
     promise(carried["b.qasm"], carried)
+
+
+@unsteady_issue
+def test_known_issue_a_client_that_is_cut_off_carries_no_layout() -> None:
+    write_line_map("line.map", 10)
+    write_circuit("a.qasm", 10, toffolis(10, 12, 1))
+    free = "--coupling line.map --layout free"
+    run(f"optimize a.qasm {free} --out monday --threads 1 --tries 300k")
+    with running([STORES] * 3) as cluster, ThreadPoolExecutor() as pool:
+        client = pool.submit(
+            ask, cluster, f"optimize a.qasm {free} --from monday --out out --time 8s"
+        )
+        in_time(within(4, lambda: first_row(cluster)), "the job's start")
+        cluster.stop()
+    in_time(reported("out"), client.result().stderr)
+    monday, tuesday = (reported(it)[0]["after"]["two_qubit"] for it in ("monday", "out"))
+    promise(tuesday <= monday, (monday, tuesday))
