@@ -858,6 +858,7 @@ It had stored less, or meant something else.
 - [`fetch` writes a result whose values 0.3.0 has moved](fetch-writes-moved-values.md)
 - [A finished job of 0.4.0 with a huge angle could not be fetched](finished-job-with-a-huge-angle-was-not-fetched.md)
 - [`fetch` took its guess at an earlier job's directions for the map](guess-became-the-map.md)
+- [Huge angles of 0.4.0 get false causes](huge-angles-of-0-4-0-get-false-causes.md)
 - [New kinds of entry under an old format's number](new-entries-under-an-old-format.md)
 - [An old cluster file with named nodes on two machines forgets `--allow-few-hosts`](old-file-forgets-few-hosts.md)
 - [A running job of 0.4.0 fails on a verbatim box's subroutine](old-job-fails-on-a-verbatim-subroutine.md)
@@ -943,6 +944,7 @@ A refusal, a lack of room or a lost machine was handled as if it meant something
 - [A declined circuit waits for the largest node](declined-circuit-waits-for-the-largest-node.md)
 - [The client of a deleted job founded groups until its deadline](deleted-job-goes-on.md)
 - [`optimize` blamed `--time` when the cluster failed as a job began](failed-greeting-blamed-the-time.md)
+- [A job is refused just after a disk is mended](job-refused-after-a-mended-disk.md)
 - [One long line left others without an outcome](long-line-ends-save.md)
 - [A circuit of many regions read as stale with no fault](many-regions-read-stale.md)
 - [Owners that were taken away in turn failed their circuit](reclaimed-owners-failed-a-circuit.md)

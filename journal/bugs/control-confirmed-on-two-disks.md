@@ -29,3 +29,5 @@ At first that covered only reads of jobs, and `store best` still called a live g
 And if the third node was replaced as a voter while it was away, by one that no file lists and that is now silent as well, it recovers without that one's log. That takes three failed machines, and the silent folder stays untouched.
 
 **Test.** `two_of_three_nodes_confirm_nothing_that_the_third_would_undo`
+
+`known_issue_a_new_leader_of_three_shows_a_deletion_that_two_disks_have` shows what is still open.

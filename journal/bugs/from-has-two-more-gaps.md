@@ -8,4 +8,4 @@
 
 **Fix.** None yet: it is [open](../../README.md#known-issues).
 
-**Test.** None.
+**Test.** `known_issue_a_client_that_is_cut_off_carries_no_layout` is expected to fail: it leaves 153 two-qubit gates where the night before left 85. The power loss has none.

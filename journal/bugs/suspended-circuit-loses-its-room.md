@@ -10,4 +10,4 @@
 
 **Not tried.** Holding new circuits back while a suspended one waits would leave them unsearched instead, if it never fits again. Turns at the memory would mend both.
 
-**Tests.** The test was split. Its demand that every suspended circuit goes on is now `test_known_issue_a_suspended_circuit_loses_its_room_to_one_that_had_not_begun`. The rest still must pass, and now also demands that no gain is lost.
+**Tests.** The test was split. Its demand that every suspended circuit goes on is now `test_known_issue_a_suspended_circuit_loses_its_room_to_one_that_had_not_begun`. The rest still must pass, and now also demands that no gain is lost. A model tester saw that nothing then demanded that any circuit goes on, so `test_a_suspended_circuit_goes_on_if_no_other_waits` does.

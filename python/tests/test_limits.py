@@ -101,6 +101,24 @@ def test_an_urgent_job_gets_room_and_the_one_that_filled_it_keeps_its_gain() -> 
             assert not gains(old) or new["two_qubit"] <= old["two_qubit"]
 
 
+def test_a_suspended_circuit_goes_on_if_no_other_waits() -> None:
+    """Either circuit fits the node, but not both."""
+    for seed, name in enumerate(("night", "urgent")):
+        run(f"generate --out {name}.qasm --gates 100k --seed {seed} --shape non-repeating")
+    with running([BOTH], mib=600) as cluster:
+
+        def is_searched(job: str) -> bool:
+            return any(it["owner"] and gains(it) for it in details(cluster, job))
+
+        night = submit(cluster, "night.qasm --time 10m")
+        assert within(60, lambda: is_searched(night))
+        urgent = submit(cluster, "urgent.qasm --time 10m --priority 9")
+        assert within(60, lambda: is_searched(urgent))
+        assert not is_searched(night)
+        stop_and_expect_final(cluster, urgent)
+        assert within(60, lambda: is_searched(night) and listed(cluster, night).get("threads"))
+
+
 @unsteady_issue
 def test_known_issue_a_suspended_circuit_loses_its_room_to_one_that_had_not_begun() -> None:
     with after_an_urgent_job() as (cluster, night, before):
