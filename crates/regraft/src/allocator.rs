@@ -6,7 +6,7 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ops::RangeInclusive;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,13 @@ const TIGHT_LIMIT: u64 = 16 << 30;
 const TIGHT_ARENA_KIB: i32 = 32 << 10;
 /// `mi_option_arena_reserve`, which the bindings do not name.
 const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
+
+/// What keeps a node's threads from hoarding: `mi_option_generic_collect`, `page_reclaim_on_free` and `page_full_retain`.
+const NO_HOARDING: [(libmimalloc_sys::mi_option_t, i32); 3] = [(34, 200), (35, -1), (36, 0)];
+/// Under a lower limit on mapped memory, a node has the system's allocator serve every size.
+const SMALL_NODE_BYTES: u64 = 1_536 << 20;
+/// Whether it does.
+static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
 
 /// How many heaps the system's allocator may have under a limit,
 #[cfg(target_env = "gnu")]
@@ -61,6 +68,32 @@ fn is_systems(size: usize) -> bool {
         usize::MAX
     });
     (*MIDDLING.start()..=*LARGEST).contains(&size)
+}
+
+/// Whether it serves a new block of this `size`.
+#[inline]
+fn is_for_system(size: usize) -> bool {
+    is_systems(size) || IS_SMALL_NODE.load(Relaxed)
+}
+
+/// Whether it has served this `block`, which may be from before [`hoard_nothing`].
+#[inline]
+fn is_from_system(block: *mut u8, size: usize) -> bool {
+    // SAFETY: it only looks the address up.
+    let is_mimallocs = || unsafe { libmimalloc_sys::mi_is_in_heap_region(block.cast()) };
+    is_systems(size) || IS_SMALL_NODE.load(Relaxed) && !is_mimallocs()
+}
+
+/// Suits a node, whose many threads free each other's blocks. Each would keep the most pages that it has ever needed for
+/// as long as the node is busy, and even its fewest come to 100 MiB in all. See `journal/finished-circuits.md`. Call it
+/// before any thread starts.
+pub fn hoard_nothing() {
+    for (option, value) in NO_HOARDING {
+        // SAFETY: it only sets a parameter, and no other thread is allocating.
+        unsafe { libmimalloc_sys::mi_option_set(option, value.into()) };
+    }
+    let is_small = memory_limit::mapped_bytes().is_some_and(|it| it < SMALL_NODE_BYTES);
+    IS_SMALL_NODE.fetch_or(is_small && cfg!(target_env = "gnu"), Relaxed);
 }
 
 /// How many heaps the system's allocator may have, if the address space is limited. Each but the first
@@ -190,40 +223,41 @@ impl Drop for NoHugePages {
     }
 }
 
-/// Calls a method of the allocator that serves blocks of some size.
-macro_rules! by_size {
-    ($size:expr, $($call:tt)*) => {
-        if is_systems($size) { System.$($call)* } else { MiMalloc.$($call)* }
+/// Calls a method of the system's allocator, or else of mimalloc.
+macro_rules! either {
+    ($is_systems:expr, $($call:tt)*) => {
+        if $is_systems { System.$($call)* } else { MiMalloc.$($call)* }
     };
 }
 
-// SAFETY: a block's size decides its allocator, and callers give that size back with the block. So
-// each call goes unchanged, with the caller's promises, to the allocator that owns the block.
+// SAFETY: a block's size decides its allocator, and callers give that size back with the block. Where
+// it does not, mimalloc knows its own. So each call goes unchanged, with the caller's promises, to the allocator that owns the block.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         patiently(layout.size(), || unsafe {
-            by_size!(layout.size(), alloc(layout))
+            either!(is_for_system(layout.size()), alloc(layout))
         })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         patiently(layout.size(), || unsafe {
-            by_size!(layout.size(), alloc_zeroed(layout))
+            either!(is_for_system(layout.size()), alloc_zeroed(layout))
         })
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { by_size!(layout.size(), dealloc(block, layout)) }
+        unsafe { either!(is_from_system(block, layout.size()), dealloc(block, layout)) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if is_systems(layout.size()) == is_systems(size) {
+        let is_systems = is_from_system(block, layout.size());
+        if is_systems == is_for_system(size) {
             return patiently(size, || unsafe {
-                by_size!(size, realloc(block, layout, size))
+                either!(is_systems, realloc(block, layout, size))
             });
         }
         // SAFETY: the caller promises that `size` makes a valid layout, and the blocks are distinct.
@@ -240,7 +274,18 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
-    use super::MIDDLING;
+    use super::*;
+
+    #[test]
+    fn blocks_from_before_a_node_is_found_small_go_back_to_mimalloc() {
+        let (mut grown, freed) = (vec![1_u8; 100], vec![2_u8; 100]);
+        let is_systems = |it: &Vec<u8>| is_from_system(it.as_ptr().cast_mut(), it.capacity());
+        IS_SMALL_NODE.store(true, Relaxed);
+        assert!(!is_systems(&grown) && is_systems(&freed.clone()));
+        drop(freed);
+        grown.resize(1_000, 1);
+        assert!(is_systems(&grown) && grown == [1; 1_000]);
+    }
 
     #[test]
     fn a_block_keeps_its_bytes_as_it_moves_between_the_allocators() {

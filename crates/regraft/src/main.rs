@@ -109,7 +109,10 @@ fn main() -> ExitCode {
         Command::Stop(args) => commands::jobs::stop(args),
         Command::Fetch(args) => commands::fetch::run(args),
         Command::Cluster(args) => commands::cluster::run(args),
-        Command::Node(args) => start_pool().and_then(|()| commands::node::run(args)),
+        Command::Node(args) => {
+            allocator::hoard_nothing();
+            start_pool().and_then(|()| commands::node::run(args))
+        }
         Command::Status(args) => commands::status::run(args),
         Command::Store(args) => commands::store::run(args),
         Command::Rules(args) => commands::rules::run(args),

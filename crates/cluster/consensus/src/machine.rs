@@ -88,7 +88,11 @@ impl<M: StateMachine> Machine for watch::Sender<Option<View<M>>> {
     }
 
     fn encode(&self) -> Option<(LogId, Vec<u8>)> {
-        (self.borrow().as_ref()).map(|view| (view.stamp.0, encode(&view.state)))
+        let (last, mut state) =
+            (self.borrow().as_ref()).map(|it| (it.stamp.0, encode(&it.state)))?;
+        // It stays in memory until the next.
+        state.shrink_to_fit();
+        Some((last, state))
     }
 
     fn restore(&self, snapshot: &Snapshot) -> io::Result<()> {

@@ -330,6 +330,11 @@ impl State {
         let circuit = &mut job.circuits[id.place as usize];
         self.index.count_circuit(Change::Remove, id, circuit);
         work(circuit);
+        if circuit.ending.is_some() {
+            // It is kept for long, and a list that has had one push has room for four.
+            circuit.rounds.shrink_to_fit();
+            circuit.regions.shrink_to_fit();
+        }
         circuit.changed = self.tables.version.proposals;
         self.index.count_circuit(Change::Add, id, circuit);
     }

@@ -145,7 +145,7 @@ async fn decide(
             let voters = Some(status.borrow()).filter(still_leads)?.voters.clone();
             let view = view.borrow();
             let (state, now_ms) = (&view.as_ref()?.state.0, term.now_ms());
-            let mut batch = Batch::of(state, term, waiting);
+            let mut batch = Batch::of(state, term, &voters, waiting);
             let is_plan_due = next_plan <= Instant::now();
             if is_plan_due {
                 next_plan = Instant::now() + term.pace().plan_gap();
@@ -277,11 +277,15 @@ struct Batch {
 }
 
 impl Batch {
-    fn of(state: &State, term: &Term, waiting: Vec<Waiting>) -> Self {
+    fn of(state: &State, term: &Term, voters: &[Peer], waiting: Vec<Waiting>) -> Self {
         let (mut batch, mut placer) = (Self::default(), None);
         for Waiting { work, outcomes, .. } in waiting {
             let commands: Vec<_> = match work {
-                Work::Propose(commands) => commands.into_iter().map(Ok).collect(),
+                Work::Propose(commands) => {
+                    let voting = || members_among(state, voters);
+                    let admit = |it| state.require_room_to_keep(&it, voting).map(|()| it);
+                    commands.into_iter().map(admit).collect()
+                }
                 Work::Place(groups) => {
                     let placer = placer.get_or_insert_with(|| {
                         let planner = term.planner.lock();

@@ -9,7 +9,7 @@ use crate::{MAX_REPLICAS, Seat};
 pub const SAVED_COPIES: usize = 3;
 
 /// The machine of each seat of a group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Machines {
     seats: u8,
     /// For each seat, the first seat that is on the same machine.

@@ -258,9 +258,9 @@ impl Log {
         self.memberships.iter().rfind(|it| it.since <= entry)
     }
 
-    /// Whether the entries outweigh both `least_bytes` and the snapshot. So a new snapshot at most
-    /// doubles what is written, unless the state has grown.
+    /// Whether the entries outweigh both `least_bytes` and a quarter of the snapshot. So snapshots are at most
+    /// four fifths of what is written, unless the state has grown, and the entries take less memory than they do.
     pub fn is_worth_compacting(&self, least_bytes: usize) -> bool {
-        (self.snapshot.as_ref()).is_some_and(|it| self.weight > least_bytes.max(it.state.len()))
+        (self.snapshot.as_ref()).is_some_and(|it| self.weight > least_bytes.max(it.state.len() / 4))
     }
 }

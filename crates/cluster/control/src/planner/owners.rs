@@ -1,11 +1,13 @@
 //! Sees to it that every running circuit has an owner that makes progress.
 
+mod records;
 mod room;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use self::room::{Claim, Records, Room};
+use self::records::Records;
+use self::room::{Claim, Room};
 use super::Planner;
 use super::progress::{absence, lack_of_replicas};
 use crate::command::{Command, Fence};

@@ -222,3 +222,27 @@ fn a_job_that_comes_in_parts_is_the_same_job_each_time() {
     fleet.step();
     assert_eq!(fleet.state.summary(key, 0).unwrap().circuits, 6);
 }
+
+#[test]
+fn voters_keep_100_000_circuits_and_a_job_that_they_cannot_keep_is_refused() {
+    let mut fleet = fleet(5);
+    let admits = |fleet: &Fleet, id: &str, name_bytes, count| {
+        let submit = Command::Submit(submission(id), vec!["x".repeat(name_bytes); count]);
+        let voters = || fleet.live().into_iter().collect();
+        fleet.state.require_room_to_keep(&submit, voters)
+    };
+    assert_eq!(admits(&fleet, "a", 90, 100_000), Ok(()));
+    assert!(admits(&fleet, "a", 300, 100_000).is_err());
+    let job = fleet.submit_as(submission("a"), 100_000);
+    fleet
+        .run(Command::Delete(fleet.state.job_fence(job)))
+        .unwrap();
+    assert_eq!(admits(&fleet, "b", 90, 1_000), Ok(()));
+    let refusal = admits(&fleet, "b", 90, 50_000).unwrap_err().to_string();
+    assert!(
+        refusal.contains("50000 more circuits beside the cluster's 100000"),
+        "{refusal}"
+    );
+    fleet.submit_as(submission("b"), 100_000);
+    assert_eq!(admits(&fleet, "b", 90, 100_000), Ok(()), "a retry");
+}

@@ -120,7 +120,7 @@ impl Host {
     }
 
     pub(super) fn group_status(&self, id: GroupId) -> Result<GroupStatus, Error> {
-        match self.look_at(id, |slot| Ok(slot.rest.as_deref().copied()))? {
+        match self.look_at(id, |slot| Ok(slot.rest()))? {
             Some(rest) => Ok(self.inspect_resting(rest)),
             None => Ok(self.group(id)?.inspect()),
         }

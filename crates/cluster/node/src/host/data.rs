@@ -44,7 +44,7 @@ const LOG_FILE: &str = "log";
 const REMOVED_EXTENSION: &str = "removed";
 
 /// A file's inode, length and time. One of them changes if it is replaced, cut or written to.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(super) struct FileState(u64, u64, (i64, i64));
 
 pub(super) struct DataFolder {

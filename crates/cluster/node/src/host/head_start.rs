@@ -47,7 +47,7 @@ impl Slot {
         if is_behind && !matches!(self.source, Source::Orders(_)) {
             return None;
         }
-        if let Some(bookmark) = self.bookmark.as_ref().filter(|it| it.post().0 == post.0) {
+        if let Some(bookmark) = self.bookmark().filter(|it| it.post().0 == post.0) {
             return Some(HeadStart::Own(Standing::CaughtUp, bookmark.held().clone()));
         }
         match &self.state {

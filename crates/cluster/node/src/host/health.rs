@@ -84,7 +84,7 @@ impl Host {
                 .stoppage()
                 .filter(|it| !it.lacks_memory || it.since.elapsed() >= holding::GRACE);
             match (slot.goal(self.name()), stoppage) {
-                (Goal::Rest, _) => resting.extend(slot.rest.as_ref().map(|it| (**it, is_hidden))),
+                (Goal::Rest, _) => resting.extend(slot.rest.clone().map(|it| (it, is_hidden))),
                 (Goal::Serve(_), Some(it)) => _ = status.stopped.insert(id, it.cause.clone()),
                 (Goal::Serve(_), None) => status.groups.push(GroupStatus::opening(id)),
                 (Goal::Merge | Goal::Remove, _) => {}
@@ -93,7 +93,9 @@ impl Host {
         drop(slots);
         let folder = self.0.data.iter().try_for_each(DataFolder::check);
         let libraries = self.tend_libraries(|| self.0.libraries.restore());
+        status.groups.reserve_exact(resting.len() + open.len());
         for (rest, is_hidden) in resting {
+            let rest = rest.get();
             if let Err(cause) = &folder {
                 status.stopped.insert(rest.status.id, cause.to_string());
             } else {
@@ -131,7 +133,7 @@ impl Host {
             };
             status.stopped.insert(group.id, cause);
         }
-        status.groups.sort_by_key(|group| group.id);
+        status.groups.sort_unstable_by_key(|group| group.id);
         self.note_room();
         let holds_any = !(status.groups.is_empty() && status.stopped.is_empty());
         status.disk_fault = self.disk_fault(holds_any);

@@ -52,7 +52,10 @@ impl Host {
                     .filter(|_| file.tenure.kind != Kind::Bare)
                     .filter(|it| self.libraries().keep_for(id, &it.library))
                     .map(|it| Rest::unseen(&it, &file.tenure)),
-                ..Slot::new(file.tenure, Source::Disk)
+                ..Slot::new(
+                    slots.sites.share(Arc::unwrap_or_clone(file.tenure)),
+                    Source::Disk,
+                )
             };
             slots.groups.insert(id, slot);
             ids.push(id);
@@ -133,7 +136,7 @@ impl Host {
         source: Source,
         head_start: Option<HeadStart>,
     ) {
-        let (id, tenure) = (tenure.spec.id, Arc::new(tenure));
+        let (id, tenure) = (tenure.spec.id, slots.sites.share(tenure));
         self.0
             .connections
             .seats
@@ -149,7 +152,7 @@ impl Host {
         if held != tenure.post_of(self.name()) {
             let post = tenure.post_of(self.name());
             let its_own = post.and_then(|it| slot.own_head_start(it, tenure.is_behind));
-            (slot.head_start, slot.lacking_since) = (head_start.or(its_own), None);
+            (slot.head_start, slot.lacking_since) = (head_start.or(its_own).map(Box::new), None);
         } else if let Some(group) = slot.handle() {
             group.set_tenure(tenure.clone());
         }

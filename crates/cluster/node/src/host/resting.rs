@@ -13,12 +13,14 @@ use std::time::Duration;
 
 use regraft_control::Stage;
 use regraft_runtime::time::Instant;
-use regraft_store::{Bookmark, GroupId, Seat, check_frames};
+use regraft_store::{Bookmark, GroupId, Seat, Wire, check_frames};
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Host;
 use super::data::FileState;
+use super::packed::Packed;
 use super::running::Urgency;
 use super::scrub::LEAST_REST;
 use super::slots::{Slot, Source, State};
@@ -33,7 +35,7 @@ const READING_REST_FACTOR: u32 = 10;
 const READING_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What is kept of a resting log.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Rest {
     /// Its replica's last.
     pub status: GroupStatus,
@@ -42,10 +44,12 @@ pub(super) struct Rest {
     pub seen: Option<FileState>,
 }
 
+impl Wire for Rest {}
+
 impl Rest {
     /// That of a log that a start has found.
-    pub fn unseen(summary: &Summary, tenure: &Tenure) -> Box<Self> {
-        Box::new(Self {
+    pub fn unseen(summary: &Summary, tenure: &Tenure) -> Packed<Self> {
+        Packed::new(&Self {
             status: summary.status(tenure),
             log_bytes: summary.log_bytes,
             seen: None,
@@ -64,10 +68,19 @@ impl Tenure {
 }
 
 impl Slot {
+    pub(super) fn rest(&self) -> Option<Rest> {
+        self.rest.as_ref().map(Packed::get)
+    }
+
+    pub(super) fn bookmark(&self) -> Option<Bookmark> {
+        self.bookmark.as_ref().map(Packed::get)
+    }
+
     /// Takes what is left of the replica that has closed under `tenure`. If that is outdated, it is opened again.
     pub(super) fn lay_to_rest(&mut self, rest: Rest, bookmark: Bookmark, tenure: &Tenure) {
         let may_rest = matches!(self.state, State::Open(_)) && self.tenure.allows_rest(tenure);
-        (self.rest, self.bookmark) = (may_rest.then(|| rest.into()), Some(bookmark.into()));
+        self.rest = may_rest.then(|| Packed::new(&rest));
+        self.bookmark = Some(Packed::new(&bookmark));
         self.state = State::Closed;
     }
 
@@ -78,7 +91,9 @@ impl Slot {
             Some(group) => {
                 !group.is_retired() || group.0.level_peers.load(SeqCst) & 1 << seat.0 == 0
             }
-            None => (self.bookmark.iter()).any(|it| it.unlevel().any(|it| it == seat)),
+            None => self
+                .bookmark()
+                .is_some_and(|it| it.unlevel().any(|it| it == seat)),
         }
     }
 
@@ -101,14 +116,7 @@ impl Host {
     }
 
     fn rest_of(&self, id: GroupId) -> Option<Rest> {
-        self.0
-            .slots
-            .lock()
-            .groups
-            .get(&id)?
-            .rest
-            .as_deref()
-            .copied()
+        self.0.slots.lock().groups.get(&id)?.rest()
     }
 
     /// Reads the log of `id` through if it rests, in slices of so many bytes with a `pause` after each, and opens it
@@ -147,16 +155,19 @@ impl Host {
         }
         let slots = &mut *self.0.slots.lock();
         let now = slots.groups.get_mut(&id).and_then(|it| it.rest.as_mut());
-        now.into_iter()
-            .filter(|it| ***it == rest)
-            .for_each(|it| it.seen = state);
+        if let Some(now) = now.filter(|it| it.get() == rest && rest.seen != state) {
+            *now = Packed::new(&Rest {
+                seen: state,
+                ..rest
+            });
+        }
         pauses
     }
 
     /// Opens the log of `id` if a peer that is within reach may lack its last entries.
     pub(super) fn prompt_lagging(&self, id: GroupId) {
         let unlevel = |slot: &Slot| {
-            let (bookmark, spec) = (slot.bookmark.as_ref()?, slot.tenure.spec.clone());
+            let (bookmark, spec) = (slot.bookmark()?, slot.tenure.spec.clone());
             Some((Vec::from_iter(bookmark.unlevel()), spec)).filter(|it| !it.0.is_empty())
         };
         let Some((seats, spec)) = self.0.slots.lock().groups.get(&id).and_then(unlevel) else {

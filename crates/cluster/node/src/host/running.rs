@@ -8,7 +8,6 @@ use regraft_control::{Kind, Stage};
 use regraft_runtime::random::random;
 use regraft_runtime::thread::catch_panic;
 use regraft_runtime::time::Instant;
-use regraft_store::protocol::Vector;
 use regraft_store::{
     Allowance, Bookmark, Config, Limits, Machines, Replica, Request, StartId, Stop, Token,
 };
@@ -17,8 +16,9 @@ use super::data::{SeatsFile, no_room};
 use super::driver::{Driver, Pause};
 use super::group::Occasion;
 use super::head_start::HeadStart;
+use super::packed::Packed;
 use super::plan::Post;
-use super::slots::{Slot, State, Stoppage};
+use super::slots::{Saved, Slot, State, Stoppage};
 use super::tenure::Tenure;
 use super::{GroupHandle, Host};
 
@@ -42,9 +42,9 @@ pub(super) enum Urgency {
 /// What a replica begins with.
 pub(super) struct Opening {
     head_start: Option<HeadStart>,
-    /// What an earlier one in this process knew to be saved and the size of that log, if there was one.
-    saved: Option<(Vector, u64)>,
-    bookmark: Option<Arc<Bookmark>>,
+    /// What an earlier one in this process knew, if there was one.
+    saved: Option<Saved>,
+    bookmark: Option<Bookmark>,
 }
 
 impl Host {
@@ -56,9 +56,9 @@ impl Host {
         urgency: Option<Urgency>,
     ) -> GroupHandle {
         let opening = Opening {
-            head_start: slot.head_start.take(),
-            saved: slot.saved.clone(),
-            bookmark: slot.bookmark.clone().filter(|it| it.post() == post),
+            head_start: slot.head_start.take().map(|it| *it),
+            saved: slot.saved.as_ref().map(Packed::get),
+            bookmark: slot.bookmark().filter(|it| it.post() == post),
         };
         let resumes = opening.bookmark.is_some();
         let urgency = urgency.or(resumes.then_some(Urgency::InBackground));
@@ -119,7 +119,7 @@ impl Host {
             (group.stopwatch()).time(|| data.folder(tenure, bookmark.is_some()))?;
         if let Some(slot) = self.0.slots.lock().groups.get_mut(&id) {
             // It would miss what is written from now on.
-            slot.reader = Default::default();
+            slot.reader = None;
         }
         let is_empty = !data.has_log(id);
         group.0.was_empty.store(is_empty, SeqCst);
@@ -159,7 +159,7 @@ impl Host {
         if bytes + corrected_bits > 0 {
             tracing::warn!(group = %id, bytes, corrected_bits, "a log has been damaged");
         }
-        if let Some((saved, log_size)) = saved {
+        if let Some(Saved(saved, log_size)) = saved {
             replica.require(saved, log_size);
         }
         match head_start {
@@ -237,7 +237,7 @@ impl Host {
             bequest,
         };
         self.end(driver, |slot| {
-            (slot.state, slot.waited) = (State::Stopped(stoppage), wait)
+            (slot.state, slot.waited) = (State::Stopped(stoppage.into()), wait)
         });
         // One that has been replaced waits for its orders.
         if self.0.data.is_some() && !is_replaced {
@@ -259,6 +259,7 @@ impl Host {
         drop(driver);
         self.withdraw(id);
         self.edit_slot(id, |slot| {
+            let saved = saved.map(|(entries, bytes)| Packed::new(&Saved(entries, bytes)));
             slot.saved = saved.or(slot.saved.take());
             edit(slot);
         });

@@ -40,8 +40,8 @@ impl Host {
             return None;
         }
         let (tenure, reader, failure) = {
-            let slots = self.0.slots.lock();
-            let slot = (slots.groups.get(&id)).filter(|it| it.tenure.kind == Kind::Files)?;
+            let slots = &mut *self.0.slots.lock();
+            let slot = (slots.groups.get_mut(&id)).filter(|it| it.tenure.kind == Kind::Files)?;
             let failure = match slot.stoppage() {
                 _ if slots.is_sealed => Refusal::Unknown.into(),
                 Some(it) if !it.lacks_memory && !slot.is_purged => Error::Stopped {
@@ -50,7 +50,11 @@ impl Host {
                 },
                 _ => return None,
             };
-            (slot.tenure.clone(), slot.reader.clone(), failure)
+            (
+                slot.tenure.clone(),
+                slot.reader.get_or_insert_default().clone(),
+                failure,
+            )
         };
         let (host, request) = (self.clone(), request.clone());
         let read = move || {

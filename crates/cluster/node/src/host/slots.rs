@@ -7,18 +7,22 @@ use regraft_control::Stage;
 use regraft_runtime::collections::{HashMap, HashSet};
 use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
-use regraft_store::{Bookmark, GroupId};
+use regraft_store::{Bookmark, GroupId, Wire};
+use serde::{Deserialize, Serialize};
 
 use super::GroupHandle;
 use super::head_start::HeadStart;
+use super::packed::Packed;
 use super::plan::{Goal, Phase, Post};
 use super::resting::Rest;
+use super::sites::Sites;
 use super::tenure::Tenure;
 use crate::NodeName;
 
 #[derive(Default)]
 pub(super) struct Slots {
     pub groups: HashMap<GroupId, Slot>,
+    pub sites: Sites,
     pub hidden: super::deleted::Hidden,
     /// Those that have been purged or discarded since the start.
     pub deleted: HashSet<GroupId>,
@@ -57,7 +61,7 @@ pub(super) enum Source {
 pub(super) enum State {
     Closed,
     Open(GroupHandle),
-    Stopped(Stoppage),
+    Stopped(Box<Stoppage>),
     Busy,
     Merged,
     Removed,
@@ -74,23 +78,30 @@ pub(super) struct Stoppage {
     pub bequest: Option<(Post, HeadStart)>,
 }
 
+/// The entries that a replica knew to be saved, and the size of that log.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Saved(pub Vector, pub u64);
+
+impl Wire for Saved {}
+
+/// A node has one for each finished circuit, so all that is large or rare is behind a pointer.
 pub(super) struct Slot {
     pub tenure: Arc<Tenure>,
     pub source: Source,
     pub state: State,
     pub is_purged: bool,
     /// Present for as long as the log need not be opened.
-    pub rest: Option<Box<Rest>>,
+    pub rest: Option<Packed<Rest>>,
     /// Left by a replica that has closed for want of use, until the next is open.
-    pub bookmark: Option<Arc<Bookmark>>,
+    pub bookmark: Option<Packed<Bookmark>>,
     /// A bit for each seat that control takes to be caught up.
     pub whole_seats: u8,
     /// It serves files while the log cannot be written.
-    pub reader: super::sealed::Reader,
+    pub reader: Option<super::sealed::Reader>,
     /// For the first replica in its post.
-    pub head_start: Option<HeadStart>,
-    /// What earlier replicas in this process knew to be saved, and the size of that log.
-    pub saved: Option<(Vector, u64)>,
+    pub head_start: Option<Box<HeadStart>>,
+    /// What earlier replicas in this process knew.
+    pub saved: Option<Packed<Saved>>,
     /// How long it waited after its last failure, unless it has run well since.
     pub waited: Duration,
     /// Since when it has been seen to lack saved records.
@@ -109,7 +120,7 @@ impl Slot {
             rest: None,
             bookmark: None,
             whole_seats: 0,
-            reader: Default::default(),
+            reader: None,
             head_start: None,
             saved: None,
             waited: Duration::ZERO,

@@ -17,7 +17,7 @@ use crate::{GroupSpec, GroupStatus, NodeName};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Tenure {
     pub spec: Arc<GroupSpec>,
-    pub sites: Vec<Site>,
+    pub sites: Vec<Arc<Site>>,
     pub generations: Generations,
     pub job: JobKey,
     pub job_id: String,
@@ -34,7 +34,7 @@ pub(super) struct Tenure {
 }
 
 /// Where a seat's node is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Site {
     pub address: String,
     pub machine: String,
@@ -84,7 +84,7 @@ impl Tenure {
         let (spec, generations) = (GroupSpec::of(&seating)?, generations_of(&seating));
         let site = |Seated {
                         address, machine, ..
-                    }| Site { address, machine };
+                    }| Arc::new(Site { address, machine });
         Some(Self {
             spec: Arc::new(spec),
             sites: seating.seats.into_iter().map(site).collect(),

@@ -53,7 +53,7 @@ pub struct Origin {
 }
 
 /// How far the history had grown at some moment.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Mark {
     /// How many records there were in all.
     pub records: u64,

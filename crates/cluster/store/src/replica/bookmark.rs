@@ -4,15 +4,17 @@
 //! [`Bookmark`] can tell that the log still holds all that it did. Nothing that the replica has said is then void, so
 //! to its peers it has only been slow.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Replica, Stop, sleep};
 use crate::history::{History, Mark};
 use crate::log::Log;
 use crate::vector::{Stream, Vector};
-use crate::{Config, Disk, Generations, MAX_REPLICAS, Machines, Neighbours, Seat, StartId};
+use crate::{Config, Disk, Generations, MAX_REPLICAS, Machines, Neighbours, Seat, StartId, Wire};
 
 /// All that is needed of a replica that had caught up, and knew all that it held to be saved. It must not outlive
 /// its process, and must be dropped once any replica has been opened on the log.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bookmark {
     me: Stream,
     held: Vector,
@@ -26,6 +28,9 @@ pub struct Bookmark {
     proposed: u64,
     base: u32,
 }
+
+/// The encoding only saves memory. It is never stored or sent.
+impl Wire for Bookmark {}
 
 impl Bookmark {
     /// The seat, and the generation under which the replica held it.

@@ -24,40 +24,6 @@ const LIBRARIES_PART: u64 = 4;
 /// A circuit that is due within one part in so many of an urgent one's time is left to finish.
 const FINISHING_PART: u64 = 4;
 
-/// What a storing node keeps of each circuit that control knows, and of each of its own groups, even at rest.
-const RECORD_BYTES: (u64, u64) = (2_560, 1_024);
-/// A node's base has room for so much of that,
-const BASE_RECORDS_BYTES: u64 = 32 << 20;
-/// and it always has one part in so many of its memory for new circuits.
-const LEFT_PART: u64 = 8;
-
-/// The memory that circuits keep while they wait, and until they are purged.
-pub(super) struct Records<'a> {
-    state: &'a State,
-    circuits: u64,
-}
-
-impl<'a> Records<'a> {
-    pub fn of(state: &'a State) -> Self {
-        let jobs = state
-            .jobs()
-            .values()
-            .chain(state.tables.hidden_jobs.values());
-        let circuits = jobs.map(|it| it.circuits.len() as u64).sum();
-        Self { state, circuits }
-    }
-
-    /// What they take from the memory that `node` has for circuits.
-    pub fn bytes_on(&self, node: NodeId) -> u64 {
-        let profile = &self.state.nodes()[&node].profile;
-        let groups = self.state.index.load(node).groups.len() as u64;
-        let bytes =
-            RECORD_BYTES.0 * self.circuits * u64::from(profile.stores) + RECORD_BYTES.1 * groups;
-        let most_bytes = profile.memory_bytes - profile.memory_bytes / LEFT_PART;
-        bytes.saturating_sub(BASE_RECORDS_BYTES).min(most_bytes)
-    }
-}
-
 /// What a circuit asks of the cluster besides its owner's bytes.
 #[derive(Default)]
 pub(super) struct Claim {

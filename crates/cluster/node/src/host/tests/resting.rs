@@ -3,6 +3,8 @@
 use std::cell::OnceCell;
 use std::path::PathBuf;
 
+use regraft_store::Wire;
+
 use super::finished::finish_circuit;
 use super::*;
 
@@ -152,4 +154,18 @@ async fn a_node_is_ready_only_with_the_logs_of_its_finished_and_its_hidden_jobs(
             assert!(nodes.has_log(0), "step {step}, hidden: {is_hidden}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resting_group_keeps_few_bytes_and_shares_its_sites() {
+    let nodes = Nodes::at_rest(3).await;
+    let slots = nodes.hosts[0].0.slots.lock();
+    let [first, second] = [0, 1].map(|it| &slots.groups[&nodes.groups[it]]);
+    let is_shared = |site| (second.tenure.sites.iter()).any(|it| Arc::ptr_eq(it, site));
+    assert!(first.tenure.sites.iter().all(is_shared));
+    let (rest, bookmark) = (first.rest().unwrap(), first.bookmark().unwrap());
+    assert_eq!(rest.status.stats.saved, 100);
+    let packed = [rest.to_bytes(), bookmark.to_bytes()].concat();
+    let bytes = size_of_val(first) + packed.len();
+    assert!(bytes < 560, "{bytes}");
 }
