@@ -16,7 +16,7 @@ use crate::message::{Activity, Answer, Beat, Error, Orders, Position, Recency, R
 use crate::pace::Pace;
 
 /// Orders list all that a node owns or may search, so each is followed by this pause for each item.
-const PAUSE_PER_ITEM: Duration = Duration::from_micros(15);
+const PAUSE_PER_ITEM: Duration = Duration::from_micros(30);
 
 /// Numbers the reports of one start of a node, so that a late one undoes no newer one.
 #[derive(Clone)]

@@ -8,6 +8,7 @@ mod intake;
 mod postponing;
 mod results;
 mod schedule;
+mod share;
 mod splitting;
 mod tenure;
 mod trials;
@@ -33,6 +34,7 @@ use tokio::time::{sleep, timeout};
 
 use self::intake::{JobCache, Outgrown};
 pub use self::intake::{stored_layout, stored_library};
+use self::share::Share;
 use self::tenure::Tenure;
 use self::trials::Trials;
 use crate::capacity::Capacity;
@@ -113,6 +115,7 @@ struct Roll {
     owners: BTreeMap<CircuitId, Running>,
     jobs: BTreeMap<JobKey, Arc<JobCache>>,
     hindrances: Hindrances,
+    share: Share,
 }
 
 impl Roll {
@@ -122,7 +125,8 @@ impl Roll {
             .owners
             .values()
             .filter_map(|it| Some((&it.0, it.0.load()?)));
-        let (owners, loads): (Vec<_>, Vec<_>) = loads.unzip();
+        let (owners, mut loads): (Vec<_>, Vec<_>) = loads.unzip();
+        schedule::stretch(&mut loads, node.cores, self.share.stretch());
         for (owner, times) in owners.iter().zip(schedule::times(&loads, node.cores)) {
             owner.set_times(times);
         }
@@ -162,7 +166,10 @@ impl Owners {
                 loop {
                     let is_idle = roll.lock().owners.is_empty();
                     match is_idle {
-                        true => news.notified().await,
+                        true => {
+                            roll.lock().share = Share::default();
+                            news.notified().await;
+                        }
                         false => {
                             // Work on small circuits waits in the same queue as this task.
                             let _wait = host.lag().wait_from(Instant::now() + RESCHEDULING);
@@ -183,11 +190,22 @@ impl Owners {
                     }
                 }
             };
+            let keep_measuring = async {
+                loop {
+                    sleep(share::GAP).await;
+                    if roll.lock().owners.len() < share::LEAST_OWNERS {
+                        continue;
+                    }
+                    let took = Share::try_core().await;
+                    roll.lock().share.add(took);
+                }
+            };
             tokio::select! {
                 biased;
                 _ = host.stopped() => roll.lock().owners.clear(),
                 _ = keep_trying => {}
                 _ = keep_time => {}
+                _ = keep_measuring => {}
             }
         });
         Some(owners)

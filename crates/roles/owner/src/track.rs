@@ -27,6 +27,8 @@ const TIME_PER_SHORTEST_POLL: u32 = 100;
 /// The longest pause is one part in so many of the time, within these bounds.
 const TIME_PER_LONGEST_POLL: u32 = 60;
 const LONGEST_POLL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
+/// In a cluster, a region that has no news gets so many times the [least pause](crate::Capacity::least_pause).
+const QUIET_PAUSES: u32 = 4;
 /// How long a steward has to answer once search has ended: the first of these, and twice what the last
 /// question took, up to the second.
 const QUOTE_PATIENCE: (Duration, Duration) = (Duration::from_millis(80), Duration::from_secs(1));
@@ -244,6 +246,8 @@ impl Track {
             }
             // A look that took long found a flood, and the next one will too.
             let (now, least) = (Instant::now(), capacity.least_pause());
+            let is_resting = is_quiet && self.following.client.has_cluster();
+            let pause = least * if is_resting { QUIET_PAUSES } else { 1 };
             poll = match now - began > poll {
                 true => shortest_poll,
                 false => (poll + poll / 4).min(longest_poll),
@@ -252,7 +256,7 @@ impl Track {
                 true => tokio::select! {
                     biased;
                     () = self.following.wanted.notified() => is_wanted = true,
-                    () = sleep_within(&mut periods, now + poll.max(least)) => is_wanted = false,
+                    () = sleep_within(&mut periods, now + poll.max(pause)) => is_wanted = false,
                 },
                 false => {
                     let gap = if period.is_last {
@@ -260,7 +264,12 @@ impl Track {
                     } else {
                         3 * SHORTEST_POLL
                     };
-                    sleep_until(now + shortest_poll.max(gap).max(least / 16)).await;
+                    sleep_until(
+                        now + shortest_poll
+                            .max(gap)
+                            .max(least / 16 + self.following.client.lag().get()),
+                    )
+                    .await;
                 }
             }
         }

@@ -146,7 +146,8 @@ impl Poll {
             if latest != group {
                 (poll, group) = (Self::new(latest.replicas.len(), is_final), latest);
             }
-            sleep(pause).await;
+            // The questions of hundreds of circuits would crowd out the work that they wait for.
+            sleep(pause.max(client.lag().get())).await;
             pause = PAUSES.1.min(pause + pause / 4);
         }
         poll.generations

@@ -53,7 +53,10 @@ impl File {
 
     /// The piece in one blob.
     pub fn unpack(blob: &[u8]) -> std::io::Result<Vec<u8>> {
-        zstd::bulk::decompress(blob, PIECE_BYTES)
+        // So much is allocated, and most pieces are small.
+        let stated = zstd::zstd_safe::get_frame_content_size(blob).ok().flatten();
+        let bytes = stated.map_or(PIECE_BYTES, |it| it.min(PIECE_BYTES as u64) as usize);
+        zstd::bulk::decompress(blob, bytes)
     }
 }
 

@@ -16,6 +16,8 @@ use super::notes::{Note, SavedResult};
 
 /// A replica pushes back at 8 MiB that are not saved yet.
 const BATCHES_UNDER_WAY: usize = 3;
+/// A shorter file is packed sooner than another thread could begin.
+const SHORT_BYTES: u64 = 16 << 10;
 
 /// Files on their way into one group. Small ones share a batch, and so a single round trip.
 ///
@@ -82,6 +84,17 @@ impl Writer {
                 return Ok(state.1.finish());
             }
         }
+    }
+
+    /// Adds a `file` that this process has just written. A short one takes no thread, of which hundreds of results
+    /// would start dozens.
+    pub async fn add_written(&mut self, mut file: std::fs::File) -> anyhow::Result<File> {
+        if file.metadata()?.len() >= SHORT_BYTES {
+            return self.add_from(file).await;
+        }
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        self.add(&bytes).await
     }
 
     /// Adds a file that is in memory.

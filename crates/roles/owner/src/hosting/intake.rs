@@ -29,6 +29,7 @@ use tokio::time::timeout;
 pub(super) use self::outgrown::Outgrown;
 use super::crashes::Marks;
 use super::tenure::{NodeFault, Tenure};
+use crate::blocking::work_on;
 use crate::earlier::{Claims, EarlierProofs};
 use crate::{
     ChosenLayout, Following, JobLibraries, LayoutChoice, Limit, Lowered, Original, Placing, Recipe,
@@ -157,7 +158,9 @@ impl Tenure {
         }: &Dossier,
     ) -> anyhow::Result<Recipe> {
         let Some(attached) = manifest.attachments.get(attachment::LIBRARY) else {
-            return block_in_place(|| Recipe::from_bytes(&manifest.recipe, None));
+            return work_on(manifest.recipe.len(), || {
+                Recipe::from_bytes(&manifest.recipe, None)
+            });
         };
         let known = self
             .job
@@ -311,7 +314,7 @@ impl Tenure {
                     false => cause,
                 })
             }
-            _ => block_in_place(|| lowered.place_as(recipe, None)),
+            _ => work_on(lowered.input.size, || lowered.place_as(recipe, None)),
         }
     }
 

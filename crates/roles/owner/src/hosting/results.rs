@@ -27,6 +27,7 @@ use tokio::sync::Notify;
 
 use self::staging::Staging;
 use super::intake::Dossier;
+use super::schedule::LEAST_WRITING_MS;
 use super::tenure::{NodeFault, Tenure};
 use crate::blocking::{in_background, work_on};
 use crate::following::COUNTS_PATIENCE;
@@ -39,8 +40,6 @@ const SAVED_BYTES_PER_MS: u64 = 20_000;
 /// What a packed result takes for each gate, and its proof for each step.
 const BYTES_PER_GATE: u64 = 6;
 const BYTES_PER_STEP: u64 = 1;
-/// What the end of any circuit takes of a core, on its own node and as a replica of others.
-const LEAST_WRITING_MS: u64 = 10;
 
 /// See the module.
 pub(super) struct Work {

@@ -37,6 +37,11 @@ const OVERRUN: (u64, u64, u64) = (10_000, 3, 60);
 /// A closing waits for a core so many times. The search ends earlier by that, but by at most one part in so many of the
 /// job's time.
 const LAGGING: (u64, u64) = (3, 10);
+/// What the end of any circuit takes of a core, on its own node and as a replica of others.
+pub(super) const LEAST_WRITING_MS: u64 = 10;
+/// On shared cores that takes longer. The ends of a node's circuits are spread over at most one part in so many of
+/// their job's time for that.
+const STRETCHED_PART: u64 = 4;
 /// A copy is stored this long before the end of a job, if that is after its middle.
 const COPY_LEAD_MS: u64 = 16_000;
 
@@ -91,6 +96,16 @@ impl Load {
     pub fn copy_ms(&self, cutoff_ms: u64) -> u64 {
         let lead_ms = COPY_LEAD_MS + self.aim_ms().saturating_sub(cutoff_ms);
         self.job_end_ms.saturating_sub(lead_ms.min(self.job_ms / 2))
+    }
+}
+
+/// Allows for `cores` on which work takes so many `times` longer than on one of its own. The rest of a result's time
+/// is measured by the clock already.
+pub(super) fn stretch(loads: &mut [Load], cores: usize, times: u64) {
+    let turns = loads.len().div_ceil(cores) as u64;
+    for load in loads {
+        let each_ms = (LEAST_WRITING_MS * times).min(load.job_ms / STRETCHED_PART / turns);
+        load.writing_ms += each_ms.saturating_sub(LEAST_WRITING_MS);
     }
 }
 
@@ -222,6 +237,20 @@ mod tests {
         ];
         assert_eq!(cutoffs(&loads, 1)[..2], [last_ms - 6_000, last_ms - 1_000]);
         assert_eq!(cutoffs(&loads, 2)[..2], [last_ms - 5_000, last_ms - 1_000]);
+    }
+
+    #[test]
+    fn many_circuits_on_shared_cores_begin_to_end_sooner_within_bounds() {
+        let first_ms = |count, slowness| {
+            let mut loads = vec![load(LEAST_WRITING_MS, 40_000); count];
+            stretch(&mut loads, 1, slowness);
+            times(&loads, 1).iter().map(|it| it[2]).min().unwrap()
+        };
+        let sooner = [(200, 3), (200, 50), (2_000, 50)];
+        assert_eq!(
+            sooner.map(|(count, slowness)| first_ms(count, 1) - first_ms(count, slowness)),
+            [4_000, 8_000, 0]
+        );
     }
 
     #[test]

@@ -18,6 +18,8 @@ use crate::owner::RETRY;
 
 /// The round trips that control may take to answer with no fault.
 const CONTROL_TRIPS: u32 = 3;
+/// The watch asks later by so many times the lag.
+const LAGGING: u32 = 4;
 /// A clock that is off by more has jumped, and control has so long to say so.
 const CLOCK_DOUBT: Duration = Duration::from_secs(5);
 
@@ -97,7 +99,8 @@ impl Work {
     async fn watch(&self, tenure: &Tenure, closing: &mut Closing) -> anyhow::Result<bool> {
         let (gone, mut has_told) = (self.following.gone.lock().len(), false);
         loop {
-            sleep(2 * RETRY).await;
+            // Hundreds of closings that all asked would keep each other from ending.
+            sleep(2 * RETRY + LAGGING * self.following.capacity.lag()).await;
             let found = self.find(tenure).await?;
             if self.following.gone.lock().len() > gone {
                 return Ok(false);

@@ -261,8 +261,8 @@ impl Work {
             }
             let manifest = ResultManifest {
                 input: *manifest_id,
-                circuit: writer.add_from(open(&pair.circuit)?).await?,
-                proof: writer.add_from(open(&pair.proof)?).await?,
+                circuit: writer.add_written(open(&pair.circuit)?).await?,
+                proof: writer.add_written(open(&pair.proof)?).await?,
                 report: writer.add(&report).await?,
                 attachments,
             };
