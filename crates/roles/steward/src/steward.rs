@@ -7,6 +7,7 @@ mod accounts;
 mod arrivals;
 mod extraction;
 mod feed;
+mod first_pass;
 mod flow;
 mod granting;
 mod handover;
@@ -26,6 +27,7 @@ use regraft_search::Effort;
 use self::arrivals::Arrivals;
 use self::extraction::Extraction;
 use self::feed::Feed;
+use self::first_pass::FirstPass;
 use self::flow::Flow;
 use self::handover::Handover;
 use self::leases::{Lease, Leases};
@@ -96,6 +98,7 @@ pub struct Steward {
     flow: Flow,
     requests: Requests,
     handover: Handover,
+    first_pass: FirstPass,
     granted: u64,
     first_asked_ms: Option<u64>,
     feed: Feed,
@@ -197,6 +200,7 @@ impl Steward {
         self.handover = Handover::new(now_ms + self.grace_ms);
         self.leases = Leases::default();
         self.leases.grace_ms = self.grace_ms;
+        self.inherit_first_pass();
     }
 
     fn note_cleared(&mut self) {
@@ -225,6 +229,7 @@ impl Steward {
             let has_arrived = |diff| self.arrivals.contains(diff) || extractor.knows(diff);
             self.flow.settle(has_arrived, now_ms);
         }
+        self.watch_first_pass();
         (self.settled_ms, self.requests.may_have_room) = (now_ms, true);
     }
 

@@ -3,13 +3,14 @@
 //!
 //! One real replica stands for what the group has saved. `REGRAFT_SEEDS` sets the number of seeds.
 
+mod first_pass;
 mod group;
 mod worker;
 
 use std::sync::Arc;
 
 use regraft_generate::{Family, Recipe, Shape};
-use regraft_job::protocol::GainCounts;
+use regraft_job::protocol::{GainCounts, LeaseTerms};
 use regraft_rules::Library;
 use regraft_search::Memory;
 
@@ -27,6 +28,8 @@ struct Scenario {
     store_speed: u64,
     /// From when which replica is how.
     faults: Vec<(u64, usize, Health)>,
+    /// When the worker that has the first tile dies.
+    first_dies_ms: u64,
 }
 
 #[derive(Debug)]
@@ -39,6 +42,8 @@ struct Outcome {
     selected_ms: u64,
     /// The longest that a worker did not search.
     longest_idle_ms: u64,
+    /// When each lease of a first pass began, and the size of its tile.
+    first_passes: Vec<(u64, usize)>,
 }
 
 impl Outcome {
@@ -63,12 +68,16 @@ fn simulate(seed: u64, scenario: &Scenario) -> Outcome {
         for &(_, seat, health) in scenario.faults.iter().filter(|it| it.0 <= now_ms) {
             group.seats[seat].health = health;
         }
-        workers
-            .iter_mut()
+        (workers.iter_mut())
+            .skip(usize::from(now_ms >= scenario.first_dies_ms))
             .for_each(|it| it.tick(&mut group, now_ms));
         group.tick(now_ms);
     }
+    let tiles = workers.iter().flat_map(|it| &it.tiles);
+    let fresh =
+        |&(at_ms, terms, gates): &(_, LeaseTerms, _)| terms.is_fresh.then_some((at_ms, gates));
     Outcome {
+        first_passes: tiles.filter_map(fresh).collect(),
         gain: group.gain(),
         takeovers: group.term.number,
         seat: group.term.seat,
@@ -101,6 +110,7 @@ fn with_faults(faults: &[(u64, usize, Health)]) -> Scenario {
         gates: GATES,
         store_speed: 2_000,
         faults: faults.into(),
+        first_dies_ms: u64::MAX,
     }
 }
 

@@ -84,6 +84,11 @@ impl Extractor {
         !self.sweep.has_lapped || !self.sweep.unserved.is_empty()
     }
 
+    /// Counts all gates as leased before, as they have been by another extractor.
+    pub fn end_first_lap(&mut self) {
+        self.sweep.has_lapped = true;
+    }
+
     /// Ends a lease whose work was not done. Its gates are the next tile, unless far fewer are asked for.
     pub fn take_back(&mut self, lease: LeaseId) {
         self.release(lease);

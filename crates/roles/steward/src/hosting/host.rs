@@ -85,6 +85,8 @@ enum Event {
     Probed((Finding, u64)),
     /// A takeover is saved, or is not known to be.
     Claimed,
+    /// The note that the first pass is over has been saved, or could not be.
+    Noted,
     /// The latest term that other replicas know of.
     RollCall(Term),
 }
@@ -225,6 +227,7 @@ impl StewardHost {
                 {
                     self.background.spawn(save(self.group.clone(), selection));
                 }
+                self.note_first_pass();
                 self.call_roll();
                 (self.has_news().then_some(0)).or(self.steward.due_ms())
             } else {
@@ -317,6 +320,12 @@ impl StewardHost {
     fn read_term(&mut self) -> Result<(), Error> {
         let notes = self.group.with(|replica| replica.notes(0))?;
         self.read_notes = notes.len() as u64;
+        if notes
+            .iter()
+            .any(|note| note[..] == *Steward::FIRST_PASS_NOTE)
+        {
+            self.steward.read_first_pass_note();
+        }
         let seats = self.group.spec().replicas.len();
         self.succession.widen(seats);
         let terms = notes.iter().filter_map(|note| Term::from_note(note));
@@ -339,6 +348,19 @@ impl StewardHost {
             self.read = None;
         }
         Ok(())
+    }
+
+    fn note_first_pass(&mut self) {
+        if self.steward.take_first_pass_note() {
+            let (group, note) = (
+                self.group.clone(),
+                Record::Note(Steward::FIRST_PASS_NOTE.into()),
+            );
+            self.background.spawn(async move {
+                let _unknown = group.save(note.into()).await;
+                Event::Noted
+            });
+        }
     }
 
     fn call_roll(&mut self) {
@@ -381,6 +403,7 @@ impl StewardHost {
             Event::RollCall(term) => {
                 (self.heard_term, self.roll_called) = (term, Some(Instant::now()));
             }
+            Event::Noted => {}
             Event::Claimed => self.succession.end_claim(self.now_ms()),
         }
     }

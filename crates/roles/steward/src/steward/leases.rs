@@ -64,6 +64,8 @@ pub(super) struct Lease {
     shipped_ms: u64,
     stage: Stage,
     has_reported: bool,
+    /// Whether it is a first pass whose worker has yet to ask for more.
+    is_on_first_pass: bool,
     /// Until when it may have no rivals, unless the extractor has had its first diffs.
     alone_until_ms: Option<u64>,
     /// When its holder counts as stalled, if it is a small circuit's first and has had no report.
@@ -155,7 +157,17 @@ impl Leases {
 
     /// Whether a worker that was given a first pass has died with it, or got no core.
     pub fn has_lost_first_pass(&self) -> bool {
-        self.has_stalled || !self.taken_back.is_empty()
+        self.has_stalled || self.has_taken_back()
+    }
+
+    /// Whether the gates of a first pass have been put back for another worker.
+    pub fn has_taken_back(&self) -> bool {
+        !self.taken_back.is_empty()
+    }
+
+    /// Whether some first pass is under way, or its diffs are.
+    pub fn are_on_first_pass(&self) -> bool {
+        self.open.values().any(|it| it.is_on_first_pass)
     }
 
     /// When a first pass is next overdue.
@@ -338,7 +350,7 @@ impl Leases {
 
     pub fn extend(&mut self, ask: &LeaseAsk, search_ms: u64, now_ms: u64) {
         if let Some(lease) = ask.held.and_then(|(name, _)| self.open.get_mut(&name)) {
-            lease.owed_ms = search_ms;
+            (lease.owed_ms, lease.is_on_first_pass) = (search_ms, false);
             lease.hear(self.crowd, now_ms);
         }
     }
@@ -422,6 +434,7 @@ impl Leases {
             shipped_ms: now_ms,
             stage: Stage::Held,
             has_reported: false,
+            is_on_first_pass: terms.is_fresh,
             alone_until_ms: (terms.is_whole && terms.is_fresh)
                 .then_some(now_ms + LEASES_ALONE * terms.search_ms),
             stalls_ms: (terms.is_whole && terms.is_fresh && gates < 2 * MIN_TILE_GATES)

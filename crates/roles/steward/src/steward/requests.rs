@@ -70,12 +70,8 @@ impl Steward {
                 }
             }
             (_, Call::Claim(claim)) => {
-                let Some(extraction) = &mut self.extraction else {
-                    return self.requests.ready.push_back((ticket, None));
-                };
-                extraction.is_first = false;
-                self.leases.adopt(&claim, &mut extraction.extractor, now_ms);
-                Answer::Done
+                let answer = self.adopt(&claim, now_ms).map(|()| Answer::Done);
+                return self.requests.ready.push_back((ticket, answer));
             }
             (_, Call::Feed(cursor)) => {
                 Answer::Feed(self.feed_page(cursor, turn_ms(self.leases.crowd)))

@@ -197,6 +197,13 @@ impl Group {
     fn lead(&mut self, at: usize, now_ms: u64) {
         let can_save = self.can_save();
         let Seat { steward, calls, .. } = &mut self.seats[at];
+        let notes = self.replica.notes(0).unwrap();
+        if notes
+            .iter()
+            .any(|note| note[..] == *Steward::FIRST_PASS_NOTE)
+        {
+            steward.read_first_pass_note();
+        }
         while let Some(news) = steward.reading(true).news(&mut self.replica).unwrap() {
             steward.absorb(news, now_ms);
         }
@@ -211,6 +218,10 @@ impl Group {
         }
         while let Some((ticket, answer)) = steward.answer(now_ms) {
             self.answers.extend(answer.map(|answer| (ticket, answer)));
+        }
+        if steward.take_first_pass_note() && can_save {
+            let note = Record::Note(Steward::FIRST_PASS_NOTE.into());
+            save(&mut self.replica, note.into());
         }
         steward.count(&mut Tally::default());
     }

@@ -63,6 +63,8 @@ pub struct Worker {
     busy_until_ms: u64,
     beat_ms: u64,
     pub longest_idle_ms: u64,
+    /// When each of its leases began, with its terms and the size of its tile.
+    pub tiles: Vec<(u64, LeaseTerms, usize)>,
 }
 
 impl Worker {
@@ -79,6 +81,7 @@ impl Worker {
             busy_until_ms: 0,
             beat_ms: 0,
             longest_idle_ms: 0,
+            tiles: Vec::new(),
         }
     }
 
@@ -205,6 +208,7 @@ impl Worker {
         }
         self.holdings
             .extend(lease.map(|(name, terms)| (name, (terms, tile.gates.ids.clone()))));
+        (self.tiles).extend(lease.map(|(_, terms)| (now_ms, terms, tile.gates.ids.len())));
         self.beat_ms = now_ms;
         self.run = Some(Run {
             cost: Library::builtin().gate_set().cost_of(&tile.gates.circuit),
