@@ -216,8 +216,10 @@ impl TileSearch {
     }
 
     /// Says whether the tile is all of its circuit, and so may have long walks however small it is.
+    /// One that is said to be a part gives the far scout more of its time.
     pub fn set_whole(&mut self, is_whole: bool) {
         self.is_whole = is_whole;
+        self.effort.yields.favours_far_scout = !is_whole && !self.draft.is_coupled();
     }
 
     /// Makes the search pause once the first pass is through, so that its wins can be published.

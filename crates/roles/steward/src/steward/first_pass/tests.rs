@@ -106,3 +106,20 @@ fn a_successor_gives_the_gates_that_nobody_claims_their_first_pass() {
     assert_eq!(gates.len(), 20_000);
     assert_eq!(HashSet::<_>::from_iter(&gates).len(), 20_000);
 }
+
+#[test]
+fn after_it_a_worker_with_a_part_of_a_core_keeps_its_tile_longer_but_not_for_long() {
+    let mut steward = ready(1, &mut replica(20_000));
+    steward.read_first_pass_note();
+    let mut worker = 0;
+    let [unknown, whole, tenth, starved] = [None, Some(1.0), Some(0.1), Some(1e-4)].map(|share| {
+        worker += 1;
+        let ask = LeaseAsk {
+            core_share: share,
+            ..ask_of(worker)
+        };
+        claim_of(&mut steward, &ask, 0).unwrap().terms.search_ms
+    });
+    assert!(unknown == whole && tenth > 3 * whole, "{whole}, {tenth}");
+    assert_eq!(starved, 2_000);
+}
