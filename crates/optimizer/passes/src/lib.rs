@@ -33,7 +33,6 @@ mod place;
 pub(crate) mod rules;
 mod runs;
 pub mod rzz;
-mod sets;
 mod shallow;
 mod share;
 mod spell;

@@ -13,6 +13,7 @@ mod plan;
 use regraft_diff::USUAL_REWRITE_GATES;
 use regraft_diff::graph::Node;
 use regraft_provers::linear::PlaceLinear;
+use regraft_provers::sets::Sets;
 use regraft_tile::draft::Draft;
 use regraft_tile::reuse::Placer;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -20,7 +21,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::plan::Plan;
 use super::PassRules;
 use super::runs::{Gadget, RunIx, Runs};
-use super::sets::Sets;
 use super::stage::{Setting, Stage, start_if};
 
 /// The most edges in a parity network, which is one rewrite.

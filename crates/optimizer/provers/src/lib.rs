@@ -17,6 +17,7 @@ pub mod lanes;
 pub mod linear;
 pub mod path_sum;
 pub mod rules;
+pub mod sets;
 #[cfg(test)]
 mod tests;
 pub mod toffoli;

@@ -104,6 +104,26 @@ fn equal_circuits_are_proved_in_either_direction() {
 }
 
 #[test]
+fn wires_are_joined_anew_after_the_gates_that_joined_them_have_cancelled() {
+    for seed in 0..100 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let blocks = rng.random_range(1..30);
+        let [long, short] = twins(5, 5, blocks, &mut rng);
+        // A route leads through two more qubits, early in one circuit and late in the other.
+        let mut detour = |gates: &[Gate], at: usize| -> Circuit {
+            let way = [cx(rng.random_range(0..5), 5), cx(6, 5), cx(5, 6)];
+            let way = way.iter().chain(way.iter().rev());
+            let gates = gates[..at].iter().chain(way).chain(&gates[at..]);
+            gates.cloned().collect()
+        };
+        let old = detour(&long.gates, 0);
+        let new = detour(&short.gates, short.gates.len());
+        assert_eq!(proved(&old, &new).0, cnots(&old) - cnots(&new));
+        assert_eq!(proved(&new, &old).0, cnots(&new) - cnots(&old));
+    }
+}
+
+#[test]
 fn a_wide_circuit_takes_no_more_steps_for_each_gate_than_a_narrow_one() {
     let mut rng = SmallRng::seed_from_u64(1);
     let [narrow, wide] = [8, 600].map(|wires| {

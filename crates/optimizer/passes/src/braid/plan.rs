@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 
 use regraft_diff::graph::Port;
+use regraft_provers::sets::Sets;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Braid, BraidRules, MAX_GADGETS, MAX_PASSED, Mixer};
 use crate::pieces::Reader;
 use crate::runs::{Run, RunIx, Runs};
-use crate::sets::Sets;
 
 /// Two crossings on one pair of wires need two gadgets each.
 const MIN_LAYERS: usize = 4;

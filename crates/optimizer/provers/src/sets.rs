@@ -1,6 +1,6 @@
 //! Disjoint sets of numbers.
 
-pub(super) struct Sets {
+pub struct Sets {
     parents: Vec<usize>,
 }
 
@@ -26,5 +26,12 @@ impl Sets {
         let [one, other] = [one, other].map(|number| self.root(number));
         self.parents[one.max(other)] = one.min(other);
         one.min(other)
+    }
+
+    /// Joins the sets of two wires, and returns whether they were apart.
+    pub fn connect(&mut self, wires: [u32; 2]) -> bool {
+        let [one, other] = wires.map(|wire| self.root(wire as usize));
+        self.join(one, other);
+        one != other
     }
 }
