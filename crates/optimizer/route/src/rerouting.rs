@@ -2,7 +2,8 @@
 //!
 //! Where interactions commute, annealing leaves a fifth fewer CNOTs than the widest beam. Where they come in a
 //! fixed order it gains little, and a wide beam does. So each has a short trial, and the winner gets the work.
-//! See journal/lean-laps.md.
+//! Neighbourhoods of its route are then routed again, which finds what neither does.
+//! See journal/lean-laps.md and journal/crowds-laps.md.
 
 use std::sync::Arc;
 
@@ -21,7 +22,9 @@ const LEAST_TRIAL_A_MOVE: u64 = 100;
 const LOSING_PERCENT: u64 = 103;
 /// If the beam wins: its share, and that of annealing its route. The rest is better spent on sweeps.
 const WIDE_PERCENT: u64 = 45;
-const POLISH_PERCENT: u64 = 15;
+const REHEATING_PERCENT: u64 = 15;
+/// The share for neighbourhoods. They take as much off an annealed route as twice the annealing would.
+const POLISH_PERCENT: u64 = 12;
 
 enum Stage {
     Narrow(Beam),
@@ -30,6 +33,8 @@ enum Stage {
     BeamTrial(Beam, u32),
     Wide(Beam),
     Annealing(Refinement),
+    /// With the work that is left for it.
+    Polish(Refinement, u64),
     Over,
 }
 
@@ -69,7 +74,7 @@ impl Rerouting {
         };
         let least = LEAST_TRIAL_A_MOVE * this.best.moves.len() as u64;
         *this.stage = match this.share(TRIAL_PERCENT) < least {
-            true => Stage::Annealing(this.annealing(None, 100)),
+            true => Stage::Annealing(this.annealing(None, 100 - POLISH_PERCENT)),
             false => Stage::Narrow(this.beam(NARROW)),
         };
         this
@@ -83,13 +88,13 @@ impl Rerouting {
     /// Comes to an end within about so much more `work`. A beam or a trial that is under way is lost, and
     /// annealing gets that work.
     pub fn hurry(&mut self, work: u64) {
+        self.work = self.work.min(work);
+        let annealing = self.share(100 - POLISH_PERCENT);
         match &mut *self.stage {
-            Stage::Annealing(refinement) => refinement.hurry(work),
+            Stage::Annealing(refinement) => refinement.hurry(annealing),
+            Stage::Polish(_, left) => *left = work.min(*left),
             Stage::Over => {}
-            _ => {
-                self.work = self.work.min(work);
-                *self.stage = Stage::Annealing(self.annealing(None, 100));
-            }
+            _ => *self.stage = Stage::Annealing(self.annealing(None, 100 - POLISH_PERCENT)),
         }
     }
 
@@ -103,7 +108,14 @@ impl Rerouting {
             Stage::AnnealingTrial(it) | Stage::Annealing(it) if it.is_annealing() => {
                 (it.advance(), None)
             }
-            Stage::AnnealingTrial(it) | Stage::Annealing(it) => (0, Some(it.route())),
+            Stage::Polish(it, left) if *left > 0 => {
+                let work = it.advance();
+                *left = left.saturating_sub(work);
+                (work, None)
+            }
+            Stage::AnnealingTrial(it) | Stage::Annealing(it) | Stage::Polish(it, _) => {
+                (0, Some(it.route()))
+            }
             Stage::Over => (0, None),
         };
         if let Some(route) = route {
@@ -114,7 +126,8 @@ impl Rerouting {
 
     /// The stage that follows the present one, which has found `route`.
     fn after(&mut self, route: &Route) -> Stage {
-        if route.cnots < self.bar || matches!(*self.stage, Stage::Annealing(_)) {
+        if route.cnots < self.bar || matches!(*self.stage, Stage::Annealing(_) | Stage::Polish(..))
+        {
             (self.best, self.bar) = (route.clone(), route.cnots);
         }
         match *self.stage {
@@ -129,13 +142,14 @@ impl Rerouting {
             Stage::BeamTrial(_, annealed)
                 if 100 * u64::from(annealed) < LOSING_PERCENT * u64::from(route.cnots) =>
             {
-                Stage::Annealing(self.annealing(None, 100 - 2 * TRIAL_PERCENT))
+                Stage::Annealing(self.annealing(None, 100 - 2 * TRIAL_PERCENT - POLISH_PERCENT))
             }
             Stage::BeamTrial(..) => {
                 Stage::Wide(self.beam(self.share(WIDE_PERCENT) / self.work_a_width))
             }
-            Stage::Wide(_) => Stage::Annealing(self.annealing(None, POLISH_PERCENT)),
-            Stage::Annealing(_) | Stage::Over => Stage::Over,
+            Stage::Wide(_) => Stage::Annealing(self.annealing(None, REHEATING_PERCENT)),
+            Stage::Annealing(_) => Stage::Polish(self.refinement(None), self.share(POLISH_PERCENT)),
+            Stage::Polish(..) | Stage::Over => Stage::Over,
         }
     }
 
@@ -149,11 +163,16 @@ impl Rerouting {
         Beam::new(device, task, width, self.rng.random())
     }
 
-    /// One of a `route`, or else of the best, with this share of the work.
-    fn annealing(&mut self, route: Option<&Route>, percent: u64) -> Refinement {
+    /// One of a `route`, or else of the best.
+    fn refinement(&mut self, route: Option<&Route>) -> Refinement {
         let (device, task) = (self.device.clone(), self.task.clone());
         let route = route.unwrap_or(&self.best);
-        let mut refinement = Refinement::new(device, task, route, true, self.rng.random());
+        Refinement::new(device, task, route, true, self.rng.random())
+    }
+
+    /// One that anneals, with this share of the work.
+    fn annealing(&mut self, route: Option<&Route>, percent: u64) -> Refinement {
+        let mut refinement = self.refinement(route);
         refinement.plan_to_anneal(self.share(percent));
         refinement
     }

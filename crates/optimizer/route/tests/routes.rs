@@ -311,6 +311,19 @@ fn rerouting_anneals_where_gates_commute_and_widens_the_beam_where_they_do_not()
 }
 
 #[test]
+fn rerouting_ends_with_neighbourhoods_which_gain_even_where_annealing_has_no_time() {
+    let circuit = mostly_commuting(48, 1000, 2, &mut SmallRng::seed_from_u64(1));
+    let task = Arc::new(Task::new(&circuit, kinds(), (0..48).collect()));
+    let device = grid(48, 7);
+    let given = search(&device, &task, 1);
+    let work = 39 * given.moves.len() as u64;
+    let rerouting = Rerouting::new(device.clone(), task.clone(), (given.clone(), 0.0), work, 1);
+    let route = rerouted(rerouting, u64::MAX).0;
+    assert_valid(&device, &task, &route);
+    assert!(route.cnots < given.cnots);
+}
+
+#[test]
 fn a_rerouting_that_is_hurried_ends_soon_with_a_valid_route_that_is_no_dearer() {
     const WORK: u64 = 2_000_000;
     let circuit = mostly_commuting(24, 100, 50, &mut SmallRng::seed_from_u64(2));
