@@ -1,8 +1,9 @@
 //! Searching the periods of a fresh tile once for all, as the [scout](regraft_scout::Periods) does.
 //!
 //! It comes before walks, which move quarter turns in and out of rotations and so hide that their
-//! products repeat, and after the stages that give it a good start.
+//! products repeat, and after the stages that give it a good start. A long search has a brief one before it.
 
+mod foretaste;
 mod proof;
 
 use regraft_diff::graph::Node;
@@ -13,6 +14,7 @@ use regraft_tile::draft::Draft;
 use regraft_tile::reuse::Placer;
 use regraft_tile::window::cut_out;
 
+use self::foretaste::Foretaste;
 use self::proof::{MAX_GATES, Proof};
 use super::PassRules;
 use super::rules::QUARTER;
@@ -32,6 +34,11 @@ const MIN_CNOTS: usize = 100;
 const STAY_PART: f32 = 0.75;
 /// No result shows until the search is over, so it takes at most so many steps for each CNOT.
 const MOST_LENGTH: f32 = 40_000.0;
+/// From so many on, a search with one part in the second number of them comes first, and is saved.
+const LONG_LENGTH: u64 = 8_000;
+const BRIEF_PART: u64 = 16;
+/// Its slice has at most this part of the gates of a short one, since the proof from one result to the other is longer.
+const BRIEF_SLICE_PART: usize = 2;
 /// The fewest tries for each CNOT with which that pays for the proof.
 const LEAST_TRIES: u64 = 200;
 /// A tile of so many CNOTs also needs a stay of so many tries, or it might end before its first walk.
@@ -57,6 +64,9 @@ enum Task {
 
 struct Search {
     periods: Periods,
+    /// The brief search, while it is under way, and what it has placed.
+    brief: Option<Periods>,
+    foretaste: Option<Foretaste>,
     /// In time order.
     gates: Vec<Node>,
     /// How many of them one rewrite can take.
@@ -71,12 +81,23 @@ impl Search {
         (share * draft.stay as f32 / TRIES_A_STEP).min(MOST_LENGTH * cnots as f32) as u64
     }
 
-    /// Goes on a little. `None` if it has ended with no gain.
+    /// Goes on a little, and returns any work that is left on the slice. `None` if it has ended with no gain.
     fn advance(
         mut self: Box<Self>,
+        rules: &PassRules,
         scout: &mut Scout,
         placer: &mut Placer<'_, '_>,
-    ) -> Option<Task> {
+    ) -> Option<Option<Task>> {
+        if let Some(brief) = &mut self.brief {
+            if let Some(parts) = brief.result() {
+                self.foretaste = Foretaste::place(&self.gates, parts, rules, placer);
+                self.brief = None;
+            } else {
+                brief.hurry(steps_left(placer.draft.stay, self.cnots));
+                placer.meter.tries += (brief.advance(scout) as f32 * TRIES_A_STEP) as u64;
+            }
+            return Some(Some(Task::Searching(self)));
+        }
         let draft = &*placer.draft;
         let Some(parts) = self.periods.result() else {
             // The pace that turns time into tries is known better by now.
@@ -84,12 +105,16 @@ impl Search {
                 .plan(Self::steps(self.cnots, self.share, draft));
             self.periods.hurry(steps_left(draft.stay, self.cnots));
             placer.meter.tries += (self.periods.advance(scout) as f32 * TRIES_A_STEP) as u64;
-            return Some(Task::Searching(self));
+            return Some(Some(Task::Searching(self)));
         };
         let left = parts.iter().filter(|it| it.is_entangler()).count();
-        let gain = self.cnots.checked_sub(left).filter(|&gain| gain > 0)?;
-        let proof = Proof::new(&draft.tile, self.gates, parts, gain, self.short);
-        Some(Task::Proving(Box::new(proof)))
+        let gain = self.cnots.saturating_sub(left);
+        let proof = match self.foretaste {
+            Some(foretaste) => foretaste.proof(&draft.tile, parts, gain),
+            None if gain == 0 => return None,
+            None => Some(Proof::new(&draft.tile, self.gates, parts, gain, self.short)),
+        };
+        Some(proof.map(|it| Task::Proving(Box::new(it))))
     }
 }
 
@@ -195,15 +220,22 @@ impl Slices {
         let Outline { wires, parts } = Outline::of(cast, &circuit).ok()?;
         placer.meter.tries += gates.len() as u64 / 2;
         let (parts, steps) = (
-            parts.into_iter().map(for_scout).collect(),
+            Vec::from_iter(parts.into_iter().map(for_scout)),
             Search::steps(cnots, share, draft),
         );
-        let periods = Periods::new(wires, parts, neighbours(draft, &circuit, gates), steps)?;
+        let neighbours = neighbours(draft, &circuit, gates);
         let short = short_gates(draft, cast, gates);
+        let is_long =
+            steps >= LONG_LENGTH * cnots as u64 && BRIEF_SLICE_PART * gates.len() <= short;
+        let brief = is_long
+            .then(|| Periods::new(wires, parts.clone(), neighbours.clone(), steps / BRIEF_PART));
+        let periods = Periods::new(wires, parts, neighbours, steps)?;
         let may_be_long = periods.count() * short >= PERIODS_AN_INSTALMENT * gates.len();
         (gates.len() <= short || may_be_long).then_some(())?;
         Some(Box::new(Search {
             periods,
+            brief: brief.flatten(),
+            foretaste: None,
             gates: gates.to_vec(),
             short,
             cnots,
@@ -222,8 +254,8 @@ impl Stage for Slices {
         let goes_on = match self.task.take() {
             None => self.begin_next(rules.network.as_ref()?.cast, placer),
             Some(Task::Searching(search)) => {
-                let next = search.advance(&mut self.scout, placer);
-                next.map(|task| self.task = Some(task))
+                let next = search.advance(rules, &mut self.scout, placer);
+                next.map(|task| self.task = task)
             }
             Some(Task::Proving(mut proof)) => (proof.advance(rules, placer))
                 .map(|()| self.task = (!proof.is_done()).then_some(Task::Proving(proof))),

@@ -24,7 +24,7 @@ pub mod toffoli;
 
 use std::cmp::Reverse;
 
-use regraft_diff::graph::Node;
+use regraft_diff::graph::{Graph, Node};
 use regraft_diff::{MAX_REWRITE_STEPS, fold_steps, fold_whole};
 use regraft_tile::backlog::Finder;
 use regraft_tile::instances::Instance;
@@ -32,6 +32,7 @@ use regraft_tile::reuse::Placer;
 use regraft_tile::shape::Shape;
 pub use regraft_tile::unproved::Unproved;
 use regraft_tile::window::cut_out;
+use rustc_hash::FxHashSet;
 
 use self::clifford::Outline;
 use crate::rules::ProverRules;
@@ -66,6 +67,19 @@ pub struct Placed {
     pub made: Vec<Node>,
     /// The length of the proof, or the limit at which it was given up.
     pub steps: usize,
+}
+
+impl Placed {
+    /// The gates that now stand for the proposal's `region`, in time order.
+    pub fn standing(&self, region: &[Node], graph: &Graph) -> Vec<Node> {
+        let consumed = self.wins.iter().filter_map(|win| win.consumed(region));
+        let consumed = FxHashSet::from_iter(consumed.flatten());
+        let kept = region.iter().filter(|node| !consumed.contains(node));
+        let mut standing = Vec::from_iter(kept.chain(&self.made).copied());
+        standing.retain(|&node| graph.is_live(node) && !graph.is_placeholder(node));
+        graph.sort(&mut standing);
+        standing
+    }
 }
 
 /// What a [`Placer`] does with a proposal.

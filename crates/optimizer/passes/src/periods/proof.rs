@@ -12,7 +12,7 @@ use regraft_scout::{Instalments, Part};
 use regraft_tile::reuse::Placer;
 use regraft_tile::shape::Tokened;
 use regraft_tile::window::{Cutting, cut_out};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::PassRules;
 
@@ -42,7 +42,7 @@ pub(super) struct Proof {
 }
 
 /// The qubit of each wire.
-fn qubits(tile: &Tokened, cutting: &Cutting) -> impl Iterator<Item = u32> {
+pub(super) fn qubits(tile: &Tokened, cutting: &Cutting) -> impl Iterator<Item = u32> {
     (cutting.ends.iter()).map(|(first, _)| tile.graph.wires(first.node())[first.side()])
 }
 
@@ -124,13 +124,8 @@ impl Proof {
         self.old.drain(..taken);
         self.steps = self.steps.saturating_sub(placed.steps);
         if let Some(([staying, _], rest)) = next {
-            let consumed = placed.wins.iter().filter_map(|win| win.consumed(&region));
-            let consumed = FxHashSet::from_iter(consumed.flatten());
-            let kept = region.into_iter().filter(|node| !consumed.contains(node));
-            let (mut standing, tile) =
-                (Vec::from_iter(kept.chain(placed.made)), &placer.draft.tile);
-            standing.retain(|&node| tile.graph.is_live(node) && !tile.graph.is_placeholder(node));
-            tile.graph.sort(&mut standing);
+            let tile = &placer.draft.tile;
+            let standing = placed.standing(&region, &tile.graph);
             self.landing = self.pass(cast, tile, standing, &new, staying.len())?;
             self.result = rest;
             let fitting = (taken * USUAL_STEPS / placed.steps.max(1)).max(taken / 2 + 1);

@@ -22,7 +22,7 @@ use regraft_tile::draft::Draft;
 use regraft_tile::reuse::Placer;
 use regraft_tile::shape::Tokened;
 use regraft_tile::window::{Cutting, cut_out};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::attempt::routing_share;
 use super::plans::{WORK_A_TRY, reroute};
@@ -169,11 +169,7 @@ impl Region {
             meter,
         };
         let placed = placer.propose(&searcher.memory.pass_rules, &proposal);
-        let consumed = placed.wins.iter().filter_map(|it| it.consumed(&self.nodes));
-        let consumed = FxHashSet::from_iter(consumed.flatten());
-        self.nodes.retain(|node| !consumed.contains(node));
-        let graph = &placer.draft.tile.graph;
-        (self.nodes).extend(placed.made.iter().filter(|&&it| !graph.is_placeholder(it)));
+        self.nodes = placed.standing(&self.nodes, &placer.draft.tile.graph);
         Some(())
     }
 }

@@ -6,7 +6,7 @@ use regraft_circuit::{Circuit, Coupling, Gate, Kind, Op};
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
-use crate::circuits::{circuit, cx, gadget, h, random, rz};
+use crate::circuits::{EIGHTH, circuit, cx, gadget, h, random, rz};
 use crate::judge::{Judge, memory, tries};
 
 /// Rounds of QAOA, each with angles of its own, on a ring with these longer edges too.
@@ -76,6 +76,57 @@ fn periods_are_searched_once_for_all_between_fences() {
         assert!(gain >= 2 * rounds as i64, "{gain} in {rounds} rounds");
         judge.assert_equal_to_input();
     }
+}
+
+#[test]
+fn a_long_search_of_periods_saves_most_of_its_gain_within_a_tenth_and_then_the_rest() {
+    const STAY: u64 = 12_000_000;
+    let mut judge = Judge::new(qaoa(11, &[1, 3, 4], 8));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    let (mut spent, mut gains) = (0, Vec::new());
+    while !search.has_had_first_pass() {
+        search.allow_stay(STAY.saturating_sub(spent));
+        let harvest = search.run(&mut searcher, tries(10_000));
+        judge.take(&harvest);
+        spent += harvest.tries;
+        let gain = harvest.stages.0.get("periods").map_or(0, |it| it.gain);
+        gains.extend((gain > 0).then_some((spent, gain)));
+    }
+    let [(early, most), (late, rest)] = gains[..] else {
+        panic!("{gains:?}");
+    };
+    assert!(
+        early < STAY / 10 && late > STAY / 2 && most > rest,
+        "{gains:?}"
+    );
+    judge.assert_equal_to_input();
+}
+
+#[test]
+fn a_slice_whose_brief_search_has_found_all_does_not_end_the_search_of_periods() {
+    // Each pair of a chain is coupled on two axes, which two CNOTs can do.
+    let pair = |at: u32| {
+        let [zz, xx] = [3, 5].map(|part| gadget(EIGHTH / part, at, at + 1));
+        let turn = [h(at), h(at + 1)];
+        [&zz[..], &turn, &xx, &turn].concat()
+    };
+    let step = Vec::from_iter([0, 2, 4, 1, 3].into_iter().flat_map(pair));
+    let field = (0..6).flat_map(|wire| [h(wire), rz(EIGHTH / 7, wire), h(wire)]);
+    let step = Vec::from_iter(step.into_iter().chain(field));
+    let gain = |slices: usize| {
+        let fences = (0..6).map(|wire| Gate::one(Op::plain(Kind::FENCE), wire));
+        let slice = vec![step.clone(); 8].concat().into_iter().chain(fences);
+        let judge = Judge::new(circuit(std::iter::repeat_n(slice, slices).flatten()));
+        let mut searcher = Searcher::new(memory(), 1);
+        let mut search = judge.open(&mut searcher);
+        search.pause_after_first_pass();
+        search.allow_stay(100_000_000);
+        search.improve(&mut searcher, tries(30_000_000));
+        search.harvest(&mut searcher, u32::MAX).stages.0["periods"].gain
+    };
+    let [one, all] = [1, 6].map(gain);
+    assert!(one > 0 && all == 6 * one, "{one} and {all}");
 }
 
 #[test]
