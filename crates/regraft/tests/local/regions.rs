@@ -66,3 +66,13 @@ fn a_circuit_with_fewer_gates_than_regions_stays_whole_and_ends_early() {
         "{circuit}"
     );
 }
+
+#[test]
+fn a_crowd_is_no_reason_to_cut_a_routed_circuit_into_regions() {
+    let desk = Desk::new();
+    desk.succeed("generate --gates 100k --family routed --out routed.qasm");
+    desk.succeed_fed("optimize routed.qasm --threads 64", 10);
+    let circuit = &desk.report("out")["circuits"][0];
+    assert!(circuit["rounds"] == 0, "{circuit}");
+    assert!(circuit["after"]["two_qubit"].as_i64() < circuit["before"]["two_qubit"].as_i64());
+}

@@ -113,6 +113,12 @@ impl Demand {
         PAUSE_MS + self.nodes.map_or(0, spreading) + self.gates as u64 / PAUSE_GATES_PER_MS
     }
 
+    /// Whether the circuit's first round would be a single region, if its search ends at `end_ms`. Only a crowd is
+    /// then a reason for further rounds.
+    pub fn may_stay_whole(self, end_ms: u64) -> bool {
+        self.regions.is_none() && opens_whole(self.gates, end_ms)
+    }
+
     /// Whether the circuit is to be cut.
     pub fn pays(self) -> bool {
         let is_crowded = self.workers >= MIN_WORKERS && Self::may_pay(self.gates);
@@ -135,7 +141,7 @@ impl Plan {
         let time_ms = end_ms.saturating_sub(now_ms);
         let rounds = (1 + time_ms / pause_ms / PAUSES_PER_ROUND).clamp(2, MAX_ROUNDS);
         let left = |round| 1.0 - (round as f64 / rounds as f64).powf(LENGTHENING);
-        let is_whole = demand.regions.is_none() && opens_whole(demand.gates, end_ms);
+        let is_whole = demand.may_stay_whole(end_ms);
         let own_gates = match is_whole {
             true => demand.gates,
             false => (demand.gates / demand.workers.max(1)).max(demand.gates.min(MAX_REGION_GATES)),

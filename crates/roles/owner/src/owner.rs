@@ -15,6 +15,7 @@ mod gathering;
 mod late;
 mod returns;
 mod rounds;
+mod swaps;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -40,7 +41,8 @@ use self::gathering::Gathered;
 use self::late::{LateGain, Unsettled};
 use self::returns::Returns;
 pub(crate) use self::rounds::has_gathered_parent;
-use crate::blocking::in_background;
+use self::swaps::has_many_swaps;
+use crate::blocking::{in_background, work_on};
 use crate::following::Following;
 use crate::line::{Line, PickedDiffs};
 use crate::track::{Period, Tracks};
@@ -321,21 +323,34 @@ impl Owner {
         }
     }
 
+    /// The plan of its rounds, unless the circuit is best left whole.
+    fn plan(&self, start: &Start) -> Option<Plan> {
+        let began_ms = match start {
+            Start::New { .. } => self.job_ms(Instant::now()),
+            Start::Resumed { .. } => 0,
+        };
+        let (demand, end_ms) = (self.mandate.demand, self.job_ms(self.search_end()));
+        let plan = Plan::new(demand, began_ms, end_ms)?;
+        let original = self.following.checked.original();
+        let gate_set = original.checker.library().gate_set();
+        // Laps of routing plan for the time of their round, and each seam pins their layout. So rounds would cost
+        // more than a crowd gains by them. See journal/whole-first-laps.md.
+        let awaits_laps = matches!(start, Start::New { carried: None, .. })
+            && original.coupling.is_some()
+            && demand.may_stay_whole(end_ms)
+            && work_on(demand.gates, || {
+                has_many_swaps(&original.searched(), gate_set)
+            });
+        (!awaits_laps).then_some(plan)
+    }
+
     async fn run(
         &self,
         start: Start,
         tracks: &mut Option<Tracks>,
         late: &mut LateGain,
     ) -> anyhow::Result<()> {
-        let began_ms = match start {
-            Start::New { .. } => self.job_ms(Instant::now()),
-            Start::Resumed { .. } => 0,
-        };
-        let plan = Plan::new(
-            self.mandate.demand,
-            began_ms,
-            self.job_ms(self.search_end()),
-        );
+        let plan = self.plan(&start);
         let mut early_end = None;
         let terms = match start {
             Start::New {
