@@ -12,8 +12,9 @@ use rand::RngExt;
 use regraft_circuit::Circuit;
 use regraft_diff::MAX_REWRITE_STEPS;
 use regraft_diff::graph::Node;
-use regraft_provers::clifford::scouted::for_prover;
+use regraft_provers::clifford::scouted::{TRIES_A_STEP, for_prover, steps_left};
 use regraft_provers::clifford::{Cast, Outline};
+use regraft_provers::sets::Sets;
 use regraft_provers::{Proposal, Propose};
 use regraft_route::{Device, Rerouting, Route, Task, Unrouted};
 use regraft_scout::Part;
@@ -27,22 +28,24 @@ use rustc_hash::FxHashMap;
 use super::attempt::routing_share;
 use super::plans::{WORK_A_TRY, reroute};
 use super::region::Front;
-use super::rehearsal::{Rehearsal, cnots_of, parts_of, routed_parts};
+use super::rehearsal::{CNOT, Rehearsal, cnots_of, parts_of, routed_parts};
 use super::schedule::Style;
-use super::{LATE_PART, MAX_QUBITS, RoutingRules};
+use super::{LATE_PART, LEAST_ROUTING_SHARE, MAX_QUBITS, RoutingRules};
 use crate::Searcher;
 
 /// The most CNOTs of a region. Its proof takes 60 to 200 steps for each.
 const REGION_CNOTS: usize = MAX_REWRITE_STEPS / 220;
 /// With fewer for each qubit, the layouts at its ends would hold rerouting back.
 const LEAST_CNOTS_A_QUBIT: usize = 60;
-/// Each of a region's two brief turns of sweeps has one part in this many of what rerouting has. With fewer tries
-/// for each CNOT than the second number, the first takes longer to prove than it is worth.
-const BRIEF_PART: f32 = 18.0;
+/// A region's turns of sweeps before and after rerouting have one part in so many of what that has. The first is only
+/// for a search that is stopped. With fewer tries for each CNOT than the last number, it takes longer to prove than it is worth.
+const BRIEF_PARTS: [f32; 2] = [50.0, 18.0];
 const LEAST_BRIEF_TRIES: f32 = 200.0;
-/// A region whose route is worth a smaller share of the usual time was hardly routed. Sweeps would hide its periods.
-const LEAST_ROUTING_SHARE: f32 = 0.3;
-/// The share of the stay that a course takes if it only sweeps.
+/// Sweeps cool faster if they would take more than so many times their share of the time.
+const OVERRUN: f32 = 1.15;
+/// However late they are, they have one part in this many of the stay for that.
+const COOLING_PART: u64 = 16;
+/// The least share of the stay that a course takes if it only sweeps. Little is gained after it.
 const SWEEPING_SHARE: f32 = 0.7;
 
 struct Region {
@@ -78,10 +81,10 @@ pub(crate) struct Course {
     /// One that is to be rerouted goes to the back after its first turn.
     waiting: VecDeque<Region>,
     current: Option<(Region, Work)>,
-    /// The tries for each CNOT.
-    sweep_tries: f32,
+    /// The tries for each CNOT: of the first and the second sweeps, and of rerouting.
+    sweep_tries: [f32; 2],
     rerouting_tries: f32,
-    /// The stay that is to be left at its end, and that below which the present turn is late.
+    /// The nominal stay that is to be left at its end, and that at which the present turn is late.
     last_stay: u64,
     late_stay: u64,
 }
@@ -135,20 +138,35 @@ impl Region {
         })
     }
 
+    /// Ends `parts` with idle pairs wherever they leave wires apart. A new route may lead through any of its qubits.
+    fn join_wires(&self, parts: &mut Vec<Part>) {
+        let mut joined = Sets::new(self.qubits.len());
+        for part in &*parts {
+            if let &Part::Entangler(wires, _) = part {
+                joined.connect(wires);
+            }
+        }
+        let cnots = (self.circuit.gates.iter()).filter(|gate| gate.arity() == 2);
+        let links = cnots.filter(|gate| joined.connect(gate.wires));
+        parts.extend(links.flat_map(|gate| [Part::Entangler(gate.wires, CNOT); 2]));
+    }
+
     /// Gives it these `parts`, if they have fewer CNOTs than it has now.
     fn replace(
         &mut self,
-        parts: Vec<Part>,
+        mut parts: Vec<Part>,
         draft: &mut Draft,
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
+        if self.routed.is_some() {
+            self.join_wires(&mut parts);
+        }
         draft.tile.graph.sort(&mut self.nodes);
         let cutting = cut_out(&draft.tile, &self.nodes);
         ((cnots_of(&parts) as usize) < cnots_in(draft, &cutting.circuit)).then_some(())?;
         let wires = FxHashMap::from_iter(qubits_of(&draft.tile, &cutting).zip(0..));
         let wire_of = |site: u32| wires.get(&self.qubits[site as usize]).copied();
-        // The first sweeps may have emptied a wire that the new route uses.
         let mut sites = parts.iter().flat_map(Part::wires);
         sites.all(|&it| wire_of(it).is_some()).then_some(())?;
         let renamed = |it: Part| it.renamed(|site, axis| (wire_of(site).unwrap_or(0), axis));
@@ -177,14 +195,21 @@ impl Region {
 impl Course {
     /// One that sweeps, reroutes in this `style`, and sweeps again. `None` if there is no time for that, if the
     /// tile is better rerouted in larger regions, or if sweeps should wait for its first pass.
-    pub fn rerouting(draft: &Draft, style: Style, searcher: &Searcher) -> Option<Self> {
+    pub fn rerouting(
+        draft: &Draft,
+        nominal_stay: u64,
+        style: Style,
+        searcher: &Searcher,
+    ) -> Option<Self> {
         let rules = searcher.memory.routing_rules.as_ref()?;
         let cnots = draft.cost.two_qubit.max(1) as f32;
         let tries = style.tries_a_gate * draft.cost.gates as f32 / cnots;
-        (tries >= BRIEF_PART * LEAST_BRIEF_TRIES && !style.is_foreign).then_some(())?;
-        let mut this = Self::new(draft, [tries / BRIEF_PART, tries], searcher)?;
+        (tries >= BRIEF_PARTS[1] * LEAST_BRIEF_TRIES && !style.is_foreign).then_some(())?;
+        let sweep_tries = BRIEF_PARTS.map(|part| (tries / part).max(LEAST_BRIEF_TRIES));
+        let mut this = Self::new(draft, nominal_stay, (sweep_tries, tries), searcher)?;
         let is_deep = |it: &Region| it.qubits.len() * LEAST_CNOTS_A_QUBIT <= REGION_CNOTS;
         (cnots <= REGION_CNOTS as f32 || this.waiting.iter().all(is_deep)).then_some(())?;
+        // Sweeps would hide the periods of a region that was hardly routed.
         this.waiting.retain_mut(|region| {
             region.routed = (region.read_route(rules)).filter(|it| it.share >= LEAST_ROUTING_SHARE);
             region.routed.is_some()
@@ -193,29 +218,33 @@ impl Course {
     }
 
     /// One that only sweeps, with most of the stay. `None` if the tile is one region, which a trek does as well.
-    pub fn sweeping(draft: &Draft, searcher: &Searcher) -> Option<Self> {
+    pub fn sweeping(draft: &Draft, nominal_stay: u64, searcher: &Searcher) -> Option<Self> {
         let cnots = draft.cost.two_qubit as usize;
         (cnots > REGION_CNOTS).then_some(())?;
-        let tries = SWEEPING_SHARE * draft.stay as f32 / cnots as f32;
-        (tries >= LEAST_BRIEF_TRIES).then(|| Self::new(draft, [tries, 0.0], searcher))?
+        let ample = TRIES_A_STEP * steps_left(draft.stay, cnots) as f32;
+        let tries = ample.max(SWEEPING_SHARE * draft.stay as f32) / cnots as f32;
+        (tries >= LEAST_BRIEF_TRIES)
+            .then(|| Self::new(draft, nominal_stay, ([tries, 0.0], 0.0), searcher))?
     }
 
     fn new(
         draft: &Draft,
-        [sweep_tries, rerouting_tries]: [f32; 2],
+        nominal_stay: u64,
+        (sweep_tries, rerouting_tries): ([f32; 2], f32),
         searcher: &Searcher,
     ) -> Option<Self> {
         // Sweeps would take gadgets apart that are each one gate.
         let cast = searcher.cast().filter(|_| !searcher.has_rzz())?;
-        let sweeps = if rerouting_tries > 0.0 { 2.0 } else { 1.0 };
-        let tries = (sweeps * sweep_tries + rerouting_tries) * draft.cost.two_qubit as f32;
+        let tries =
+            (sweep_tries[0] + sweep_tries[1] + rerouting_tries) * draft.cost.two_qubit as f32;
+        let share = tries / draft.stay.max(1) as f32;
         Some(Self {
             cast,
             waiting: Region::all(draft),
             current: None,
             sweep_tries,
             rerouting_tries,
-            last_stay: draft.stay.saturating_sub(tries as u64),
+            last_stay: ((1.0 - share) * nominal_stay as f32) as u64,
             late_stay: 0,
         })
     }
@@ -224,19 +253,24 @@ impl Course {
     pub fn advance(
         &mut self,
         draft: &mut Draft,
+        nominal_stay: u64,
         searcher: &mut Searcher,
         meter: &mut Meter<'_>,
     ) -> Option<()> {
-        let stay = draft.stay;
+        // Rerouting and sweeps count their tries differently, so the speed changes. Only the clock can share time out.
+        let (stay, speed) = (nominal_stay, draft.stay as f32 / nominal_stay.max(1) as f32);
+        let tries_in = |stay: u64| (speed * stay as f32) as u64;
         let Some((mut region, mut work)) = self.current.take() else {
             let region = self.waiting.pop_front().filter(|_| stay > 0)?;
             meter.tries += 1 + region.nodes.len() as u64;
-            self.current = self.begin(&region, stay, searcher).map(|it| (region, it));
+            self.current = self
+                .begin(&region, stay, speed, searcher)
+                .map(|it| (region, it));
             return Some(());
         };
-        let hurry = (stay < self.late_stay).then_some(stay / LATE_PART);
         match &mut work {
             Work::Rerouting(rerouting) => {
+                let hurry = (stay < self.late_stay).then(|| tries_in(stay / LATE_PART));
                 if let Some(route) = reroute(rerouting, hurry, meter) {
                     let old = region
                         .routed
@@ -245,12 +279,14 @@ impl Course {
                     let parts =
                         old.and_then(|it| routed_parts(self.cast, &it.circuit, &it.task, route));
                     let work = parts.and_then(|it| self.sweeps(&region, it, 1.0, searcher));
+                    self.late_stay = self.late_stay.min(stay / 2);
                     self.current = work.map(|it| (region, it));
                     return Some(());
                 }
             }
             Work::Sweeping(sweeps) => {
-                hurry.inspect(|&tries| sweeps.hurry(tries));
+                let left = stay.saturating_sub(self.late_stay);
+                sweeps.hurry(tries_in(left.max(stay / COOLING_PART)));
                 if let Some(parts) = sweeps.advance(&mut searcher.scout, meter) {
                     region.replace(parts, draft, searcher, meter);
                     region.has_had_turn = true;
@@ -266,19 +302,32 @@ impl Course {
 
     /// The tries that are planned for the turns that a region has yet to have.
     fn tries_left(&self, region: &Region) -> f32 {
-        let second = (region.routed.as_ref())
-            .map_or(0.0, |it| it.share * self.rerouting_tries + self.sweep_tries);
-        (f32::from(!region.has_had_turn) * self.sweep_tries + second) * region.cnots as f32
+        let second = (region.routed.as_ref()).map_or(0.0, |it| {
+            it.share * self.rerouting_tries + self.sweep_tries[1]
+        });
+        (f32::from(!region.has_had_turn) * self.sweep_tries[0] + second) * region.cnots as f32
     }
 
-    /// The next turn of a region, with so much `stay` left.
-    fn begin(&mut self, region: &Region, stay: u64, searcher: &mut Searcher) -> Option<Work> {
+    /// The next turn of a region, with so much nominal `stay` left, on a machine of this `speed`.
+    fn begin(
+        &mut self,
+        region: &Region,
+        stay: u64,
+        speed: f32,
+        searcher: &mut Searcher,
+    ) -> Option<Work> {
         // A course that is running late hurries, so that it leaves no region out.
         let planned = (self.waiting.iter().chain([region])).map(|it| self.tries_left(it));
+        let planned = planned.sum::<f32>();
         let spare = stay.saturating_sub(self.last_stay).max(stay / LATE_PART);
-        let pace = (spare as f32 / planned.sum::<f32>()).min(1.0);
+        let pace = (speed * spare as f32 / planned).min(1.0);
         self.late_stay = (stay - spare) / 2;
         let Some(routed) = region.routed.as_ref().filter(|_| region.has_had_turn) else {
+            if region.routed.is_none() {
+                let share = OVERRUN * self.tries_left(region) / planned;
+                self.late_stay =
+                    (self.late_stay).max(stay.saturating_sub((share * spare as f32) as u64));
+            }
             return self.sweeps(
                 region,
                 parts_of(self.cast, &region.circuit)?,
@@ -303,7 +352,56 @@ impl Course {
         pace: f32,
         searcher: &mut Searcher,
     ) -> Option<Work> {
-        let tries = (pace * self.sweep_tries * region.cnots as f32) as u64;
+        let tries = self.sweep_tries[usize::from(region.has_had_turn)];
+        let tries = (pace * tries * region.cnots as f32) as u64;
         Rehearsal::new(parts, &region.device, tries, &mut searcher.rng).map(Work::Sweeping)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use regraft_circuit::Coupling;
+    use regraft_qasm::read_qasm;
+    use regraft_rules::Library;
+    use regraft_tile::fixture::Fixture;
+
+    use super::*;
+    use crate::Memory;
+
+    #[test]
+    fn a_new_route_may_lead_through_a_qubit_that_the_first_sweeps_had_no_use_for() {
+        let library = Library::builtin();
+        // Two qubits meet across one or the other corner of a square, with some CNOTs to spare.
+        let across = |corner: u32, spare: usize| {
+            let bridge = format!("cx q[0],q[{corner}]; cx q[{corner}],q[2];").repeat(2);
+            let rest = "rz(0.1) q[2]; h q[2]; cx q[2],q[1]; rz(0.2) q[1];";
+            let spare = "cx q[2],q[1];".repeat(spare);
+            let text =
+                format!("OPENQASM 2.0; include \"qelib1.inc\"; qreg q[4]; {bridge} {rest} {spare}");
+            read_qasm(text.as_bytes(), library.gate_set())
+                .unwrap()
+                .circuit
+        };
+        let (input, mut searcher) = (
+            across(3, 8),
+            Searcher::new(Arc::new(Memory::new(library.clone())), 1),
+        );
+        let square = Coupling::from_iter([(0, 1), (1, 2), (2, 3), (3, 0)]);
+        let nodes = Vec::from_iter((0..input.gates.len() as u32).map(Node));
+        let mut fixture = Fixture::new(&input, &nodes, Some(square.into()));
+        let Placer { draft, meter, .. } = fixture.placer();
+        let mut region = Region::all(draft).pop_front().unwrap();
+        region.routed = region.read_route(searcher.memory.routing_rules.as_ref().unwrap());
+        let left = [across(1, 4), across(3, 0)].map(|result| {
+            let site = |qubit| region.qubits.iter().position(|&it| it == qubit).unwrap() as u32;
+            let parts = parts_of(searcher.cast().unwrap(), &result).unwrap();
+            let parts = parts
+                .into_iter()
+                .map(|it| it.renamed(|qubit, axis| (site(qubit), axis)));
+            region.replace(parts.collect(), draft, &mut searcher, meter);
+            region.routed = None;
+            draft.cost.two_qubit
+        });
+        assert!(left[0] < 13 && left[1] == 5, "{left:?}");
     }
 }

@@ -117,7 +117,7 @@ pub(super) fn routed_parts(
 }
 
 /// The axes of a CNOT, as the scout numbers them.
-const CNOT: [u8; 2] = [2, 1];
+pub(super) const CNOT: [u8; 2] = [2, 1];
 
 /// Takes the rotations of a lane that no entangler stands before.
 fn rotations(lane: &mut Vec<usize>, parts: &mut [Option<Part>]) -> impl Iterator<Item = Part> {

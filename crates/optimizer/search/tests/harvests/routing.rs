@@ -460,6 +460,49 @@ fn nothing_comes_between_the_laps_of_a_crowds_tile() {
     }
 }
 
+/// The tries and the gain of routing on a crowd's tile with this `stay`, until it has gained or its laps are over.
+fn lapped_by_a_crowd(judge: &mut Judge, effort: Effort, stay: u64) -> (u64, i64) {
+    let mut searcher = Searcher::new(memory(), 2);
+    let mut search = searcher.open(judge.tile(), judge.ledger.coupling().cloned(), effort);
+    let mut spent = 0;
+    loop {
+        search.allow_stay(stay - spent);
+        let harvest = search.run(&mut searcher, tries(1));
+        judge.take(&harvest);
+        spent += harvest.tries;
+        if harvest.gain.two_qubit > 0 || !search.is_engaged() {
+            return (spent, harvest.gain.two_qubit);
+        }
+    }
+}
+
+#[test]
+fn a_long_lean_lap_over_a_wide_tile_saves_gain_within_a_tenth_of_its_stay() {
+    const STAY: u64 = 40_000_000;
+    let (mut judge, effort) = opened(routed(&layers(289, 1, 1), 17));
+    let before = judge.cost().two_qubit;
+    let (spent, gain) = lapped_by_a_crowd(&mut judge, effort, STAY);
+    assert!(
+        spent < STAY / 10 && gain > before / 50,
+        "{gain} of {before} in {spent} tries"
+    );
+}
+
+#[test]
+fn a_tile_that_has_been_swept_is_soon_through_with_another_lean_lap() {
+    const STAY: u64 = 100_000_000;
+    let (mut judge, effort) = opened(routed(&random(12, 300, 1), 3));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = searcher.open(judge.tile(), judge.ledger.coupling().cloned(), effort);
+    search.allow_stay(200 * judge.cost().gates as u64);
+    // This is what the steward knows for as long as another tile's lean lap goes on.
+    let effort = search.run(&mut searcher, tries(1)).effort;
+    search.allow_stay(2_000_000);
+    judge.take(&search.run(&mut searcher, tries(2_000_000)));
+    let (spent, gain) = lapped_by_a_crowd(&mut judge, effort, STAY);
+    assert!(spent < STAY / 100 && gain == 0, "{gain} in {spent} tries");
+}
+
 /// Rounds of gadgets on random pairs, which commute, each with a layer of rotations that do not.
 fn layers(wires: u32, rounds: usize, seed: u64) -> Circuit {
     let (mut rng, mut gates) = (SmallRng::seed_from_u64(seed), Vec::new());
