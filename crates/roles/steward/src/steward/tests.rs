@@ -1,6 +1,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use regraft_circuit::Coupling;
 use regraft_extract::Extractor;
 use regraft_generate::{Family, Recipe, Shape};
 use regraft_job::protocol::{Call, Claim, Grant, LeaseAsk, LeaseName};
@@ -12,18 +13,24 @@ use super::sizing::{MIN_TILE_GATES, Sizing, Wants};
 use super::*;
 
 fn replica(gates: usize) -> Replica {
+    replica_of(Family::Mixed, gates)
+}
+
+fn replica_of(family: Family, gates: usize) -> Replica {
     let recipe = Recipe {
-        family: Family::Mixed,
+        family,
         shape: Shape::NonRepeating,
         gates,
         qubits: None,
         seed: 1,
     };
+    let circuit = recipe.build().unwrap();
+    let coupling = matches!(family, Family::Routed).then(|| Coupling::of_circuit(&circuit));
     let input = Input {
         library: &Library::builtin(),
-        circuit: &recipe.build().unwrap(),
+        circuit: &circuit,
         frame: &[],
-        coupling: None,
+        coupling: coupling.as_ref(),
     };
     let (id, batches) = input.pack([0; 16]);
     let mut replica = Replica::in_memory(id, Arc::default());
@@ -32,6 +39,26 @@ fn replica(gates: usize) -> Replica {
         replica.sync().unwrap();
     }
     replica
+}
+
+#[test]
+fn a_large_routed_circuit_has_its_first_lap_whole_if_there_is_time() {
+    let mut replica = replica_of(Family::Routed, 530_000);
+    for (job_ms, is_whole) in [(1_200_000, true), (120_000, false)] {
+        let mut steward = Steward::new(1);
+        let news = steward.reading(true).news(&mut replica).unwrap();
+        steward.absorb(news.unwrap(), 0);
+        let ask = LeaseAsk {
+            expected_workers: 10,
+            left_ms: job_ms,
+            job_ms,
+            ..LeaseAsk::default()
+        };
+        let Grant::New { terms, .. } = steward.lease(&ask, 0).unwrap().grant else {
+            panic!("the first to ask gets a tile");
+        };
+        assert_eq!(terms.is_whole, is_whole, "{job_ms} ms");
+    }
 }
 
 #[test]
