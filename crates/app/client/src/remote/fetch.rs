@@ -1,6 +1,7 @@
 //! Writes the results of a job, finished or not.
 
 mod inheritance;
+mod record;
 mod unfinished;
 
 use std::collections::BTreeMap;
@@ -21,10 +22,12 @@ use regraft_runtime::time::Instant;
 use regraft_upgrade::{Source, needs_its_files};
 use tokio::sync::OnceCell;
 
+use self::record::Records;
 pub(super) use self::unfinished::best_so_far;
 use super::collector::{Collector, Wanted};
 use super::control::{answer, is_gone};
 use super::inquest::Inquest;
+use super::shown::Shown;
 use super::survey::{Entry, Survey};
 use crate::deadline::{Deadline, GRACE, Task};
 use crate::inputs::{self, InputFile};
@@ -88,6 +91,7 @@ pub async fn fetch(
         survey,
         census: OnceCell::new(),
         inquest: OnceCell::new(),
+        records: Records::default(),
         waiting_since: OnceLock::new(),
     };
     standing.expect(circuits);
@@ -171,10 +175,13 @@ pub(super) async fn fetch_one(
         survey,
         census: OnceCell::new(),
         inquest: OnceCell::new(),
+        records: Records::default(),
         waiting_since: OnceLock::new(),
     };
     let part = fetch.circuit(&entry).await?;
-    let may_fall_short = entry.decided.is_none() || entry.shown().shortfall(&part).is_some();
+    let may_fall_short = entry.decided.is_none()
+        || entry.shown().shortfall(&part).is_some()
+        || fetch.records.is_any_in_doubt();
     let fault = (part.circuit.fault.clone()).filter(|_| part.circuit.stale && may_fall_short);
     Ok((part, fault))
 }
@@ -210,6 +217,7 @@ pub(super) async fn fetch_failed(
         },
         census: OnceCell::new(),
         inquest: OnceCell::new(),
+        records: Records::default(),
         waiting_since: OnceLock::new(),
     };
     fetch.failed(&entry, cause).await
@@ -227,6 +235,7 @@ struct Fetch<'a> {
     census: OnceCell<Vec<Seating>>,
     /// Likewise what is wrong with the nodes.
     inquest: OnceCell<Inquest>,
+    records: Records,
     /// When an owner was first waited for.
     waiting_since: OnceLock<Instant>,
 }
@@ -277,7 +286,7 @@ impl Fetch<'_> {
         (file.map(|it| it.context("its file is not among the --inputs"))).transpose()
     }
 
-    fn wanted(&self, entry: &Entry, files: Stored) -> anyhow::Result<Wanted> {
+    fn wanted(&self, (entry, shown): (&Entry, Shown), files: Stored) -> anyhow::Result<Wanted> {
         Ok(Wanted {
             name: entry.name.clone(),
             group: self.group(files)?,
@@ -290,11 +299,11 @@ impl Fetch<'_> {
             file: self.file(entry)?,
             coupling: self.files.coupling.clone(),
             earlier: None,
-            shown: entry.shown(),
+            shown,
         })
     }
 
-    async fn collect(&self, entry: &Entry, files: Stored) -> anyhow::Result<Part> {
+    async fn collect(&self, entry: (&Entry, Shown), files: Stored) -> anyhow::Result<Part> {
         let wanted = self.wanted(entry, files)?;
         let slot = self.collector.slot().await;
         let files = self.collector.download(slot, &wanted).await?;
@@ -326,7 +335,7 @@ impl Fetch<'_> {
                     .await;
             }
         };
-        let mut part = tokio::join!(self.collect(entry, files), noting).0?;
+        let mut part = tokio::join!(self.collect((entry, entry.shown()), files), noting).0?;
         part.circuit.stale |= is_stale;
         // It may be a copy that was saved before the loss.
         if is_stale && part.circuit.fault.is_none() {

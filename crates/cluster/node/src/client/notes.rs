@@ -8,8 +8,8 @@ use futures_util::stream::FuturesUnordered;
 use regraft_runtime::sync::Mutex;
 use regraft_store::{Cursor, Generations, GroupId, Refusal, Request, Response, Seat};
 
-use super::Client;
 use super::retries::without_stragglers;
+use super::{Client, have_seats_moved};
 use crate::{Error, GroupSpec, NodeName};
 
 type Notes = Mutex<BTreeSet<Vec<u8>>>;
@@ -20,12 +20,51 @@ struct Standing {
     is_stale: bool,
 }
 
+/// How many replicas a read waits for.
+#[derive(Clone, Copy)]
+enum Hearing {
+    Majority,
+    Everyone,
+}
+
 impl Client {
     /// The notes of a majority of `group`, in byte order. They are all that were saved before now,
     /// unless the group has gone on without one of its replicas.
     pub async fn notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
         let all = &Notes::default();
-        let attempt = |group: GroupSpec| async move { self.notes_of_majority(&group, all).await };
+        let attempt = |group: GroupSpec| async move {
+            let heard = self.notes_of(Hearing::Majority, &group, all).await;
+            heard.map(drop)
+        };
+        self.read_notes(group, all, attempt).await
+    }
+
+    /// The same, but it fails while a former holder may alone have a saved note. Only control can tell that the
+    /// seats of `group` have not moved on.
+    pub async fn whole_notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
+        self.whole_notes_of(Hearing::Majority, group).await
+    }
+
+    /// The same without control. Every replica must answer, since the group may have gone on from any one.
+    pub async fn unanimous_notes(&self, group: &GroupSpec) -> Result<Vec<Vec<u8>>, Error> {
+        self.whole_notes_of(Hearing::Everyone, group).await
+    }
+
+    async fn whole_notes_of(
+        &self,
+        hearing: Hearing,
+        group: &GroupSpec,
+    ) -> Result<Vec<Vec<u8>>, Error> {
+        let all = &Notes::default();
+        let attempt = |group: GroupSpec| async move {
+            if !have_seats_moved(&self.notes_of(hearing, &group, all).await?) {
+                return Ok(());
+            }
+            let whole = (self.whole_generations(&group).await).ok_or(Refusal::NoQuorum)?;
+            // The last merge may have come after the first read.
+            let heard = self.notes_of(hearing, &group, all).await?;
+            (whole.covers(&heard).then_some(())).ok_or(Refusal::NoQuorum.into())
+        };
         self.read_notes(group, all, attempt).await
     }
 
@@ -69,7 +108,12 @@ impl Client {
     }
 
     /// Former holders do not count. Stale replicas do, if there are no others.
-    async fn notes_of_majority(&self, group: &GroupSpec, all: &Notes) -> Result<(), Error> {
+    async fn notes_of(
+        &self,
+        hearing: Hearing,
+        group: &GroupSpec,
+        all: &Notes,
+    ) -> Result<Generations, Error> {
         let read = |(seat, node)| async move {
             (
                 seat,
@@ -79,7 +123,11 @@ impl Client {
         let mut reads: FuturesUnordered<_> = group.seats().map(read).collect();
         let (mut heard, mut generations) = (Vec::<(Seat, Standing)>::new(), Generations::default());
         let (size, mut last) = (group.replicas.len(), Refusal::NoQuorum.into());
-        while heard.iter().filter(|it| !it.1.is_stale).count() < generations.quorum(size)
+        let needed = |generations: &Generations| match hearing {
+            Hearing::Majority => generations.quorum(size),
+            Hearing::Everyone => generations.quorum(size).max(size),
+        };
+        while heard.iter().filter(|it| !it.1.is_stale).count() < needed(&generations)
             && let Some((seat, outcome)) = reads.next().await
         {
             match outcome {
@@ -91,8 +139,8 @@ impl Client {
                 Err(error) => last = error,
             }
         }
-        (heard.len() >= generations.quorum(size))
-            .then_some(())
+        (heard.len() >= needed(&generations))
+            .then_some(generations)
             .ok_or(last)
     }
 

@@ -120,6 +120,16 @@ impl FileGroup {
             .map(readable)
     }
 
+    /// [All](Client::whole_notes) that are saved, on seats that control has named.
+    pub async fn whole_notes(&self) -> Result<Vec<Note>, Error> {
+        self.client.whole_notes(&self.spec).await.map(readable)
+    }
+
+    /// The same [without control](Client::unanimous_notes).
+    pub async fn unanimous_notes(&self) -> Result<Vec<Note>, Error> {
+        self.client.unanimous_notes(&self.spec).await.map(readable)
+    }
+
     async fn blob(&self, id: BlobId) -> Result<Vec<u8>, Error> {
         self.client.blobs(&self.spec, &[id]).await
     }

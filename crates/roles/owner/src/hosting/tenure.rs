@@ -68,6 +68,8 @@ pub(super) struct Tenure {
     search_end_ms: AtomicU64,
     load: Mutex<Load>,
     files: OnceLock<FileGroup>,
+    /// Whether its address is saved there.
+    is_noted: watch::Sender<bool>,
     /// From the lowering until the result is saved.
     work: Mutex<Option<Arc<Work>>>,
     warnings: Mutex<Vec<String>>,
@@ -101,6 +103,7 @@ impl Tenure {
                 ..Load::default()
             }),
             files: OnceLock::new(),
+            is_noted: watch::Sender::new(false),
             work: Mutex::default(),
             warnings: Mutex::default(),
         }
@@ -401,6 +404,14 @@ impl Tenure {
         }
     }
 
+    /// Returns once no client without control can take an earlier owner for the latest.
+    pub async fn until_known(&self) {
+        if self.fence.epoch > FIRST_EPOCH {
+            let mut is_noted = self.is_noted.subscribe();
+            (is_noted.wait_for(|&it| it).await).expect("the sender is at hand");
+        }
+    }
+
     /// Says whom to ask for the best so far, and learns how long a save takes.
     async fn save_address(self: Arc<Self>, files: FileGroup) -> anyhow::Result<()> {
         let (profile, Fence { circuit, epoch }) = (&self.node.profile, self.fence);
@@ -411,6 +422,7 @@ impl Tenure {
         };
         let (note, began) = (Note::Owner(circuit.place, address), Instant::now());
         self.insist(|| files.save_note(&note)).await?;
+        self.is_noted.send_replace(true);
         let (mut least, mut least_trip) = (began.elapsed(), began.elapsed());
         // That may have had to connect, or met the rush of a job's start. Saving it again would take no trip at all.
         for turn in 0.. {

@@ -11,7 +11,7 @@ use regraft_job::stored::{FileGroup, Notes, ResultManifest};
 use regraft_owner::{CouplingChoice, Limit, Recipe};
 use regraft_qasm::Frame;
 use regraft_report::Report;
-use regraft_store::{GroupId, Input};
+use regraft_store::{Batch, GroupId, Input};
 use tokio::time::sleep;
 
 use crate::pairs::{GATES, begin, cancel, circuit, end, expect_reported};
@@ -267,6 +267,105 @@ fn the_copy_of_a_deposed_owner_is_in_doubt() {
         assert_eq!(fs::read(script.path("out/a.qasm"))?, cheaper);
         Ok(())
     });
+}
+
+/// The client of [`begin`].
+fn client_of(script: &Script) -> usize {
+    script.nodes + 1
+}
+
+#[test]
+fn a_deposed_owner_is_in_doubt_though_it_has_most_holders_of_the_files() {
+    run(0, 9, async |script| {
+        let (script, groups) = begin(script, 1, 400.0).await?;
+        cancel(&script, groups[0], &[0]).await?;
+        expect_reported(&script, GATES as i64 - 2, PATIENCE).await;
+        let (owner, region) = (script.owner().await?, script.replicas(groups[0]).await?);
+        let mut few = script.replicas(files_of(&script).await?.id()).await?;
+        few.sort_by_key(|it| (*it != owner, region.contains(it)));
+        few.truncate(3);
+        few.extend((!few.contains(&owner)).then_some(owner));
+        script.part(&few);
+        sleep(seconds(60.0)).await;
+        cancel(&script, groups[0], &[2]).await?;
+        expect_reported(&script, GATES as i64 - 4, PATIENCE).await;
+
+        few.push(client_of(&script));
+        script.part(&few);
+        sleep(seconds(0.02)).await;
+        let script = script.reconnected()?;
+        let result = script.fetch_now("old").await?.circuits.remove(0);
+        assert_eq!(result.after.two_qubit, GATES as i64 - 2);
+        let fault = result.fault.context("it has no fault")?;
+        assert!(fault.contains("a better one may have been"), "{fault}");
+        Ok(())
+    });
+}
+
+#[test]
+fn without_control_a_fetch_passes_if_the_owner_and_every_holder_of_the_files_answer() {
+    run(0, 9, async |script| {
+        let (script, groups) = begin(script, 1, 400.0).await?;
+        cancel(&script, groups[0], &[0]).await?;
+        expect_reported(&script, GATES as i64 - 2, PATIENCE).await;
+        let owner = script.owner().await?;
+        let mut near = script.replicas(files_of(&script).await?.id()).await?;
+        near.sort_by_key(|&it| it != owner);
+        near.truncate(3);
+        near.extend((!near.contains(&owner)).then_some(owner));
+        let far = Vec::from_iter((0..script.nodes).filter(|it| !near.contains(it)));
+        // No node has a majority of the voters, and the client reaches them all.
+        script.cut(&near, &far);
+        for at in 1..far.len() {
+            script.cut(&far[..at], &far[at..=at]);
+        }
+        sleep(seconds(10.0)).await;
+        assert!(remote::job(&script.client, JOB).await.is_err());
+        let result = script.fetch_now("out").await?.circuits.remove(0);
+        assert_eq!(
+            (result.after.two_qubit, result.stale, result.fault),
+            (GATES as i64 - 2, true, None)
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn a_copy_that_absent_holders_may_have_is_not_missed_in_silence() {
+    // Before the group of files has a successor, and after that.
+    for wait_s in [0.0, 60.0] {
+        run(0, 7, async move |script| {
+            let (script, groups) = begin(script, 1, 400.0).await?;
+            let (owner, region) = (script.owner().await?, script.replicas(groups[0]).await?);
+            let mut few = script.replicas(files_of(&script).await?.id()).await?;
+            few.retain(|it| *it != owner && region.contains(it));
+            let few = few.get(..3).context("too few hold both")?;
+            let spec = script.client.locate(groups[0]).await?;
+            let diff = [crate::pairs::cancellation(&script, groups[0], 0).await?];
+            script.part(&[few, &[client_of(&script)]].concat());
+            sleep(seconds(0.02)).await;
+            for batch in Batch::of_diffs(&diff, |_| false) {
+                script.client.save(&spec, batch).await?;
+            }
+            sleep(seconds(8.0)).await;
+            let first = script.fetch_now("out").await?.circuits.remove(0);
+            assert_eq!(first.after.two_qubit, GATES as i64 - 2);
+            let cheaper = fs::read(script.path("out/a.qasm"))?;
+
+            script.part(few);
+            sleep(seconds(0.02 + wait_s)).await;
+            let second = script.fetch_now("later").await?.circuits.remove(0);
+            assert!(second.after.two_qubit == GATES as i64 && second.fault.is_some());
+            fetch(&script, JOB, JobFiles::default(), true).await?;
+            assert_eq!(fs::read(script.path("out/a.qasm"))?, cheaper);
+
+            script.part(&[]);
+            sleep(seconds(60.0)).await;
+            let last = script.fetch_now("healed").await?.circuits.remove(0);
+            assert_eq!((last.after.two_qubit, last.fault), (GATES as i64 - 2, None));
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use futures_util::future::{join_all, select_ok};
 use regraft_circuit::Cost;
 use regraft_control::{Best, Round, Seating};
 use regraft_job::stored::InputManifest;
-use regraft_node::{Client, GroupSpec, Vouched};
+use regraft_node::{Client, GroupSpec};
 use regraft_owner::blocking::work_on;
 use regraft_owner::carrying::{batches_of, take_batch};
 use regraft_owner::huge::MAX_WHOLE_GATES;
@@ -149,7 +149,7 @@ impl StandIn {
         self.following.clone().knowing(known)
     }
 
-    /// Checks the way to the reported best, and no further. Tells whether that could be done.
+    /// Checks the way to the reported best, and no further.
     pub async fn follow_to_reported(
         &self,
         Search {
@@ -157,17 +157,18 @@ impl StandIn {
             best,
             groups,
         }: Search<'_>,
-    ) -> bool {
-        let Some(way) = best.and_then(|it| rounds.get(..it.rounds as usize)) else {
-            return best.is_none();
+    ) {
+        let way = best.and_then(|it| rounds.get(..it.rounds as usize));
+        let Some(way) = way.filter(|_| self.can_follow) else {
+            return;
         };
         let following = self.greet(groups).await;
         following.note_handover(way);
-        self.can_follow && following.replay(way, best).await.is_ok()
+        let followed = following.replay(way, best).await;
+        tracing::debug!(self.checked.name, ?followed, "stood in for its owner");
     }
 
-    /// Checks the way to the best that is in reach, and tells whether a majority of each region has answered. It may
-    /// be dropped at any point, and called again.
+    /// Checks the way to the best that is in reach. It may be dropped at any point, and called again.
     pub async fn follow(
         &self,
         Search {
@@ -175,14 +176,14 @@ impl StandIn {
             best,
             groups,
         }: Search<'_>,
-    ) -> bool {
+    ) {
         if !self.can_follow {
-            return false;
+            return;
         }
         if rounds.is_empty() {
             let own = groups.iter().find(|it| circuit_of(it).is_some());
             let Some(own) = own.and_then(GroupSpec::of) else {
-                return false;
+                return;
             };
             self.checked.whole().spec.get_or_init(|| own);
         }
@@ -191,12 +192,11 @@ impl StandIn {
         let follow = async {
             following.replay(rounds, best).await?;
             following.glance_at_all().await;
-            let vouched = following.look_at_all().await;
-            following.end_at(&[]).await.map(|()| vouched)
+            let _only_an_owner_needs_all = following.look_at_all().await;
+            following.end_at(&[]).await
         };
         let followed = follow.await;
         tracing::debug!(self.checked.name, ?followed, "stood in for its owner");
-        followed.is_ok_and(|it| it == Vouched::ByAll)
     }
 }
 

@@ -73,20 +73,13 @@ enum Goal {
     Reported,
 }
 
-/// What a stand-in has made.
-struct Own<'a> {
-    draft: Draft<'a>,
-    /// Whether a majority of each region has told of its best.
-    is_vouched: bool,
-}
-
 impl Fetch<'_> {
     /// The best that was reported of a circuit which has then failed, for this `cause`.
     pub(super) async fn failed(&self, entry: &Entry, cause: &str) -> anyhow::Result<Part> {
         let decided = entry.decided.as_ref().filter(|it| it.best.is_some());
         let input = decided.and_then(|it| it.input).context(cause.to_owned())?;
         let own = Box::pin(self.stand_in(entry, input.files, Goal::Saved)).await;
-        let best = self.write_cheaper(entry, input.files, (own, entry.notes.best));
+        let best = self.write_cheaper((entry, entry.shown()), input.files, (own, entry.notes.best));
         let mut part = best.await.context(cause.to_owned())?;
         (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fault);
         part.circuit.fault = Some(cause.into());
@@ -96,7 +89,7 @@ impl Fetch<'_> {
 
     /// Asks its owner, stands in if that falls short, and waits for the owner if that does too.
     pub(super) async fn unfinished(&self, entry: &Entry) -> anyhow::Result<Part> {
-        let (decided, mut shown) = (entry.decided.as_ref(), entry.shown());
+        let decided = entry.decided.as_ref();
         let input = decided.map_or(entry.notes.input, |it| Some(it.input?.files));
         let input =
             input.context("it has not been sent: its client stopped first, or is still at it")?;
@@ -104,17 +97,29 @@ impl Fetch<'_> {
         let (circuit, mut now) = ((CircuitId { job, place }, &group), entry.clone());
         self.file(entry)?;
 
+        let has_control = decided.is_some() || self.survey.is_over;
+        let hasty = group.with_patience(self.client.patience() / 3);
+        let (mut unread, mut has_one_owner) = (None, false);
+        match self.records.of((&hasty, place), has_control).await {
+            Ok(record) => (now.notes, has_one_owner) = (record.notes, record.has_one_owner),
+            Err(cause) => unread = Some(anyhow!(cause).context("a holder of its files is away")),
+        }
+        let mut shown = now.shown().or_less_if(unread.is_some());
         let stored = shown.stored(&now.notes);
         let asking = best_so_far(self.client, circuit, (shown, &mut now.notes));
         let mut answer = match stored {
             Some(copy) => timeout(OWNER_PATIENCE, asking).await.unwrap_or(Ok(copy)),
             None => asking.await,
         };
-        if let (None, Some(owner), Ok(copy)) = (decided, &now.notes.owner, &answer)
-            && !copy.is_last
-        {
-            let accepted = AcceptedRequest(circuit.0).send(self.client, owner).await;
-            shown = shown.with_reported(accepted.map(|it| it.0.cost));
+        // Without control, only its latest owner can tell what was reported.
+        let mut is_told = has_control;
+        if let (false, Some(owner), Ok(copy)) = (has_control, &now.notes.owner, &answer) {
+            is_told = !copy.is_last || has_one_owner;
+            if !(copy.is_last && has_one_owner) {
+                let accepted = AcceptedRequest(circuit.0).send(self.client, owner).await;
+                is_told |= accepted.is_some();
+                shown = shown.with_reported(accepted.map(|it| it.0.cost));
+            }
         }
         let mut own = Err(anyhow!("no stand-in was needed"));
         let will_do = |it: &SavedResult| shown.is_reached_by(it.cost);
@@ -131,7 +136,7 @@ impl Fetch<'_> {
             }
             let copies = (answer.as_ref().ok().copied().into_iter()).chain(shown.offer(&now.notes));
             let copy = copies.min_by_key(|it| it.cost);
-            let costs = (own.iter().map(|it| it.draft.record.cost)).chain(copy.map(|it| it.cost));
+            let costs = (own.iter().map(|it| it.record.cost)).chain(copy.map(|it| it.cost));
             let is_reached = costs
                 .min()
                 .map_or(shown.is_nothing(), |it| shown.is_reached_by(it));
@@ -147,44 +152,28 @@ impl Fetch<'_> {
             gap *= 2;
         };
 
-        let is_vouched = own.as_ref().is_ok_and(|it| it.is_vouched);
-        // Without control, only a majority of the notes can tell that nobody has taken over.
-        let mut doubt = None;
-        if decided.is_none() && !self.survey.is_over {
-            doubt = self.confirm_owner(&group, &now).await.err();
-        }
-        let mut part = self.write_cheaper(entry, input, (own, copy)).await?;
+        let mut part = (self.write_cheaper((entry, shown), input, (own, copy))).await?;
         (part.circuit.stale, part.circuit.stopped) = (true, StopReason::Fetched);
-        // Without control and an owner, only the regions can tell that no better best was reported.
         let is_bare = part.circuit.proof.diffs == 0;
-        let is_in_doubt = decided.is_none()
-            && answer.is_err()
-            && (is_bare || !is_vouched && !self.survey.is_over);
-        if is_in_doubt || doubt.is_some() || shown.shortfall(&part).is_some() {
-            let cause = match (self.loss(entry).await, answer.err().or(doubt)) {
+        let is_in_doubt =
+            unread.is_some() || !is_told || decided.is_none() && answer.is_err() && is_bare;
+        if is_in_doubt || shown.shortfall(&part).is_some() {
+            let cause = match (self.loss(entry).await, unread.or(answer.err())) {
                 (Some(loss), _) => loss,
                 (None, Some(cause)) => format!("{cause:#}"),
+                (None, None) if !is_told => "its latest owner has not answered".into(),
                 (None, None) => "its new owner has yet to check the way to it".into(),
             };
             shown.judge(&mut part, || cause.clone());
-            part.circuit.fault.get_or_insert_with(|| match is_bare {
-                true => format!("{OUT_OF_REACH}: {cause}"),
-                false => {
+            (part.circuit.fault).get_or_insert_with(|| match (is_bare, has_control) {
+                (true, _) => format!("{OUT_OF_REACH}: {cause}"),
+                (false, true) => format!("a better one may have been fetched: {cause}"),
+                (false, false) => {
                     format!("control is silent, and a better one may have been reported: {cause}")
                 }
             });
         }
         Ok(part)
-    }
-
-    /// Fails unless a majority of `group` knows of no later owner than the notes of `entry` do.
-    async fn confirm_owner(&self, group: &FileGroup, entry: &Entry) -> anyhow::Result<()> {
-        let notes = group.saved_notes(self.client.patience() / 3).await;
-        let notes = Notes::from_iter(notes.context("its owner may have been replaced")?);
-        let epoch = |notes: &CircuitNotes| notes.owner.as_ref().map(|it| it.epoch);
-        let latest = notes.circuits.get(&entry.place).and_then(epoch);
-        ensure!(latest <= epoch(&entry.notes), "its owner has been replaced");
-        Ok(())
     }
 
     /// How much longer owners are waited for. All circuits share that time.
@@ -196,18 +185,18 @@ impl Fetch<'_> {
     /// Writes the cheaper of what the client has made itself, and of a `copy` that is stored.
     async fn write_cheaper(
         &self,
-        entry: &Entry,
+        (entry, shown): (&Entry, Shown),
         input: Stored,
-        (own, copy): (anyhow::Result<Own<'_>>, Option<SavedResult>),
+        (own, copy): (anyhow::Result<Draft<'_>>, Option<SavedResult>),
     ) -> anyhow::Result<Part> {
         let is_better =
-            |it: &SavedResult| !(own.as_ref()).is_ok_and(|own| own.draft.record.cost <= it.cost);
+            |it: &SavedResult| !(own.as_ref()).is_ok_and(|own| own.record.cost <= it.cost);
         if let Some(copy) = copy.filter(is_better) {
             drop(own);
-            return self.collect(entry, copy.files).await;
+            return self.collect((entry, shown), copy.files).await;
         }
-        let wanted = self.wanted(entry, input)?;
-        self.collector.install(&wanted, own?.draft.files).await
+        let wanted = self.wanted((entry, shown), input)?;
+        self.collector.install(&wanted, own?.files).await
     }
 
     /// Stands in, and has what comes of that on record. If that fails, it gives what is on record already, as far as
@@ -217,9 +206,9 @@ impl Fetch<'_> {
         entry: &mut Entry,
         input: Stored,
         shown: Shown,
-    ) -> anyhow::Result<Own<'_>> {
+    ) -> anyhow::Result<Draft<'_>> {
         let mut own = self.stand_in(entry, input, Goal::Saved).await?;
-        let record = &own.draft.record;
+        let record = &own.record;
         // A job that is over gets no final result.
         if self.survey.is_over || !record.is_needed(shown) {
             return Ok(own);
@@ -228,9 +217,9 @@ impl Fetch<'_> {
             group: &self.group(input)?,
             place: entry.place,
             input: input.manifest,
-            text: own.draft.text(),
+            text: own.text(),
         };
-        let cause = match self.collector.record(shelf, own.draft.pair(), record).await {
+        let cause = match self.collector.record(shelf, own.pair(), record).await {
             Ok(notes) => {
                 entry.notes = notes;
                 let is_late = shown.closing(&entry.notes).is_some();
@@ -251,14 +240,19 @@ impl Fetch<'_> {
             }
             _ => {
                 let warning = unrecorded(&entry.name, &cause);
-                own.draft.part().warnings.push(warning);
+                own.part().warnings.push(warning);
                 Ok(own)
             }
         }
     }
 
     /// Makes a result of the stored input, on the job's terms. The user's own come in when it is checked.
-    async fn stand_in(&self, entry: &Entry, input: Stored, goal: Goal) -> anyhow::Result<Own<'_>> {
+    async fn stand_in(
+        &self,
+        entry: &Entry,
+        input: Stored,
+        goal: Goal,
+    ) -> anyhow::Result<Draft<'_>> {
         let (group, decided) = (self.group(input)?, entry.decided.as_ref());
         let manifest = group.input(input.manifest).await?;
         // Control may have forgotten the pieces, but it must be there to find their groups.
@@ -268,12 +262,11 @@ impl Fetch<'_> {
                 Some(_) => Pieces::Decided(self.survey.key),
                 None => Pieces::Noted(&self.survey.pieces),
             };
-            let wanted = self.wanted(entry, input)?;
+            let wanted = self.wanted((entry, entry.shown()), input)?;
             let joined = self
                 .collector
                 .join_pieces((pieces, split), &wanted, manifest);
-            let (draft, is_vouched) = (joined.await?, true);
-            return Ok(Own { draft, is_vouched });
+            return joined.await;
         }
         let recipe = self.collector.recipe(&group, &manifest).await?;
         let noted = entry.notes.first_rounds();
@@ -290,12 +283,11 @@ impl Fetch<'_> {
             best: decided.and_then(|it| it.best.as_ref()),
             groups: &self.held_groups(entry).await,
         };
-        let is_vouched = match goal {
+        match goal {
             Goal::Saved => stand_in.follow(search).await,
             Goal::Reported => stand_in.follow_to_reported(search).await,
-        };
-        let draft = (self.collector.draft(stand_in, (manifest, recipe))).await?;
-        Ok(Own { draft, is_vouched })
+        }
+        self.collector.draft(stand_in, (manifest, recipe)).await
     }
 
     /// The regions of a circuit by the nodes' word, unless control has told of it.

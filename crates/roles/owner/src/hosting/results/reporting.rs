@@ -111,6 +111,7 @@ impl Work {
         } = &self.following;
         let (mut appraised, mut reported) = (checked.input_cost, self.accepted().map(|it| it.cost));
         let mut has_copied = false;
+        tenure.until_known().await;
         loop {
             let gap = match tenure.time_to_copy() {
                 left if left.is_zero() => self.report_gap(),
