@@ -186,6 +186,7 @@ impl State {
             Command::Improve(fence, best) => self.improve(fence, best),
             Command::Retract(fence, best) => self.retract(fence, &best),
             Command::Finish(fence, ending) => self.finish(fence, ending),
+            Command::Conclude(fence, halts, next) => self.conclude(fence, &halts, next),
         }
         .map(|()| Applied::Done)
     }

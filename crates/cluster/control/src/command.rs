@@ -2,7 +2,7 @@
 //! new variant.
 
 use regraft_circuit::Cost;
-use regraft_store::{GroupId, Seat, Wire};
+use regraft_store::{Generations, GroupId, Seat, Wire};
 use serde::{Deserialize, Serialize};
 
 use crate::adoption::Adoption;
@@ -267,6 +267,18 @@ pub enum Command {
     /// Raises each seat to at least this generation, and moves nothing. It is for a folder that knows of moves which a
     /// whole restore has undone.
     Outnumber(u32),
+    /// Ends regions whose diffs were all weighed once they had halted under these generations. It is refused if one
+    /// has a later successor, which may have missed the halt and confirmed more.
+    Conclude(Fence, Vec<(GroupId, Generations)>, Conclusion),
+}
+
+/// What follows regions that are gathered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Conclusion {
+    /// As in [`Command::CommitRound`].
+    Round(Round),
+    /// As in [`Command::Finish`].
+    Ending(Ending),
 }
 
 /// What a command that is accepted returns.

@@ -45,7 +45,7 @@ pub use adoption::{Adoption, FoundGroup};
 pub use apply::check_names;
 pub use assignment::{Assignment, Duty, Holding, Ownership};
 pub use board::{Board, Opening, Posting, Postings, WARDENS};
-pub use command::{Applied, Command, Fence, Outcome, Proposal, Refusal};
+pub use command::{Applied, Command, Conclusion, Fence, Outcome, Proposal, Refusal};
 pub use deletion::{Deletion, EarlyPurge, Fate, JobFence, JobRegister, RETENTION_MS};
 pub use earlier::{CatalogueSeat, Earlier};
 pub use group::{Group, Holder, Kind, NewGroup, Purpose, Stage};

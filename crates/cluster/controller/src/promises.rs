@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use regraft_consensus::voter_count;
-use regraft_control::{Command, State, wanted_voters};
+use regraft_control::{Command, Conclusion, State, wanted_voters};
 use regraft_store::{SAVED_COPIES, quorum};
 
 use crate::log::Log;
@@ -23,6 +23,7 @@ pub(crate) fn is_promise(command: &Command) -> bool {
             | Upload(..)
             | Stop(..)
             | Finish(..)
+            | Conclude(.., Conclusion::Ending(_))
             | Delete(..)
             | Undelete(..)
     )

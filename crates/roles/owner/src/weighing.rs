@@ -104,7 +104,8 @@ impl Poll {
                 false => timeout(STRAGGLING, answers.next()).await.ok().flatten(),
             };
             match next {
-                Some((_, Ok(Answer::Weighing(Weighing { is_closed, .. })))) if is_closed => {
+                Some((_, Ok(Answer::Weighing(answer)))) if answer.is_closed => {
+                    self.generations.join(&answer.holdings.generations);
                     return true;
                 }
                 Some((seat, Ok(Answer::Weighing(answer)))) => {
@@ -173,15 +174,19 @@ pub(crate) fn appoint_deputy(client: &Client, group: &GroupSpec) {
 }
 
 /// Halts `group`, and returns once extraction has done all that it can with its diffs. A steward that is silent
-/// for so much `patience` gets a deputy. Tells whose diffs those are.
-pub async fn drain(client: &Client, group: &GroupSpec, patience: Duration) -> Vouched {
+/// for so much `patience` gets a deputy. Tells whose diffs those are, and the generations that have halted.
+pub async fn drain(
+    client: &Client,
+    group: &GroupSpec,
+    patience: Duration,
+) -> (Vouched, Generations) {
     while client.save(group, Record::from(Halt).into()).await.is_err() {
         sleep(PAUSES.1).await;
     }
     let mut weighed = Poll::run(client, group, Some(patience)).await;
     while have_seats_moved(&weighed) {
         let Some(whole) = client.whole_generations(group).await else {
-            return Vouched::BySurvivors;
+            return (Vouched::BySurvivors, weighed);
         };
         // The last merge may have come after that poll.
         weighed = Poll::run(client, group, Some(patience)).await;
@@ -189,7 +194,7 @@ pub async fn drain(client: &Client, group: &GroupSpec, patience: Duration) -> Vo
             break;
         }
     }
-    Vouched::ByAll
+    (Vouched::ByAll, weighed)
 }
 
 /// Returns once extraction has weighed the diffs that `group` has saved so far, and owes no review of them.

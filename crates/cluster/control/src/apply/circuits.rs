@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use regraft_store::GroupId;
 use regraft_store::planted::Bug;
+use regraft_store::{Generations, GroupId};
 
 use super::{Checked, require, require_at_most, require_short, require_valid};
-use crate::command::{Fence, Refusal};
+use crate::command::{Conclusion, Fence, Refusal};
 use crate::group::{Kind, Stage};
 use crate::ids::{CircuitId, NodeId};
 use crate::job::{Best, Circuit, Ending, Input, Round, Stored, Timing};
@@ -205,6 +205,27 @@ impl State {
             circuit.timing = None;
         });
         Ok(())
+    }
+
+    pub(super) fn conclude(
+        &mut self,
+        fence: Fence,
+        halts: &[(GroupId, Generations)],
+        next: Conclusion,
+    ) -> Checked {
+        // A successor raises every generation. That of a retired region confirms no diff.
+        let has_gone_on = |(id, halted): &(GroupId, Generations)| {
+            self.group(*id).is_ok_and(|group| {
+                group.stage == Stage::InUse
+                    && !group.survivors.is_empty()
+                    && (group.seats.iter().zip(halted.0)).all(|(it, old)| it.generation > old)
+            })
+        };
+        require(!halts.iter().any(has_gone_on), Refusal::Superseded)?;
+        match next {
+            Conclusion::Round(round) => self.commit_round(fence, round),
+            Conclusion::Ending(ending) => self.finish(fence, ending),
+        }
     }
 
     pub(super) fn improve(&mut self, fence: Fence, best: Best) -> Checked {

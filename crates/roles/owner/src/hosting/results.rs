@@ -23,6 +23,7 @@ use regraft_job::stored::{SavedResult, attachment};
 use regraft_report::StopReason;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
+use regraft_store::{Generations, GroupId};
 use tokio::sync::Notify;
 
 use self::staging::Staging;
@@ -185,6 +186,11 @@ impl Work {
     pub fn may_be_sole_holder(&self) -> bool {
         let checked = &self.following.checked;
         checked.cost() < checked.input_cost && self.following.is_way_in_doubt()
+    }
+
+    /// Those on which its last result rests.
+    pub fn halts(&self) -> Vec<(GroupId, Generations)> {
+        self.owner.halts()
     }
 
     pub fn region_gates(&self) -> usize {

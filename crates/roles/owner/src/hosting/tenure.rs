@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use regraft_control::{Brief, Command, Ending, Fence, Ownership, Refusal, Seating};
+use regraft_control::{Brief, Command, Conclusion, Ending, Fence, Ownership, Refusal, Seating};
 use regraft_job::stored::{FileGroup, Note, Notes, OwnerAddress, SavedResult};
 use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::{JoinSet, spawn};
 use regraft_runtime::time::Instant;
+use regraft_store::{Generations, GroupId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -72,6 +73,8 @@ pub(super) struct Tenure {
     is_noted: watch::Sender<bool>,
     /// From the lowering until the result is saved.
     work: Mutex<Option<Arc<Work>>>,
+    /// The regions that its result has all diffs of, unless they go on as successors.
+    halts: Mutex<Vec<(GroupId, Generations)>>,
     warnings: Mutex<Vec<String>>,
 }
 
@@ -105,6 +108,7 @@ impl Tenure {
             files: OnceLock::new(),
             is_noted: watch::Sender::new(false),
             work: Mutex::default(),
+            halts: Mutex::default(),
             warnings: Mutex::default(),
         }
     }
@@ -349,6 +353,9 @@ impl Tenure {
                 it.is_last && has_weighed_all && is_as_promised
             };
             if let Some(saved) = inherited.filter(will_do) {
+                // None of them has had a successor so far.
+                let halts = (brief.circuit.regions.iter()).map(|&it| (it, Generations::default()));
+                *self.halts.lock() = halts.collect();
                 return Ok(Ending::Final(saved.cost, saved.files));
             }
             Deaths::of(&notes, circuit.place).wait_out(&self).await?;
@@ -388,7 +395,9 @@ impl Tenure {
                 .context(path)?,
         );
         *self.work.lock() = Some(work.clone());
-        Box::pin(work.see_through(&self)).await
+        let ending = Box::pin(work.see_through(&self)).await?;
+        *self.halts.lock() = work.halts();
+        Ok(ending)
     }
 
     async fn brief(&self) -> anyhow::Result<(Brief, Option<Seating>)> {
@@ -441,12 +450,9 @@ impl Tenure {
 
     /// Commits `ending` once control is there, and copies it beside the result.
     async fn finish(self: Arc<Self>, ending: Ending) {
-        match commit(
-            &self.node.client,
-            Command::Finish(self.fence, ending.clone()),
-        )
-        .await
-        {
+        let halts = std::mem::take(&mut *self.halts.lock());
+        let finish = Command::Conclude(self.fence, halts, Conclusion::Ending(ending.clone()));
+        match commit(&self.node.client, finish).await {
             Ok(()) => {
                 let Some(files) = self.files.get() else {
                     return;
@@ -455,7 +461,11 @@ impl Tenure {
                 let _a_client_copies_it_too =
                     timeout(COPYING, self.insist(|| files.save_note(&note))).await;
             }
-            Err(Refusal::Superseded | Refusal::Finished | Refusal::NoSuchJob) => {}
+            // Unless it is deposed, a region has gone on and must be gathered again.
+            Err(Refusal::Superseded) => {
+                drop(commit(&self.node.client, Command::Resign(self.fence)).await);
+            }
+            Err(Refusal::Finished | Refusal::NoSuchJob) => {}
             Err(refusal) => {
                 let failure = Ending::Failed(format!("control refused its result: {refusal}"));
                 drop(commit(&self.node.client, Command::Finish(self.fence, failure)).await);

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use regraft_node::{Client, Error, GroupSpec, Vouched};
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
-use regraft_store::{GroupId, quorum};
+use regraft_store::{Generations, GroupId, quorum};
 use tokio::time::{sleep, timeout};
 
 use super::{Owner, RETRY};
@@ -27,8 +27,8 @@ const DRAINING: Duration = Duration::from_secs(15);
 /// How far the regions are gathered. Clones share that.
 #[derive(Clone, Default)]
 pub(super) struct Gathered {
-    /// Those that are, each with the seats that it had by then.
-    whole: Arc<Mutex<BTreeMap<GroupId, GroupSpec>>>,
+    /// Those that are, each with the seats and the generations that it had by then.
+    whole: Arc<Mutex<BTreeMap<GroupId, (GroupSpec, Generations)>>>,
     /// Those that are but for what absent holders may have.
     level: Arc<Mutex<BTreeSet<GroupId>>>,
 }
@@ -95,11 +95,13 @@ impl Following {
                 drained = self.capacity.ask(drained) => drained,
                 cause = keep_up() => return Err(cause),
             };
-            match look().await?.min(drained.unwrap_or(Vouched::ByMinority)) {
+            let (vouched, halted) =
+                drained.unwrap_or((Vouched::ByMinority, Generations::default()));
+            match look().await?.min(vouched) {
                 Vouched::ByMinority => {}
                 Vouched::BySurvivors => _ = gathered.level.lock().insert(seats.id),
                 Vouched::ByAll => {
-                    gathered.whole.lock().insert(seats.id, seats);
+                    gathered.whole.lock().insert(seats.id, (seats, halted));
                     return Ok(());
                 }
             }
@@ -158,12 +160,19 @@ impl Owner {
         side_by_side(all).await.into_iter().collect()
     }
 
+    /// The regions that it follows and has gathered, as control needs them to [end](regraft_control::Command::Conclude) them.
+    pub(crate) fn halts(&self) -> Vec<(GroupId, Generations)> {
+        let (line, gathered) = (self.following.checked.line(), self.gathered.whole.lock());
+        let groups = line.regions.iter().filter_map(|it| it.group());
+        Vec::from_iter(groups.filter_map(|it| Some((it, gathered.get(&it)?.1))))
+    }
+
     /// Asks control where `group` is, and takes it for ungathered if it has gone on elsewhere meanwhile.
     pub(crate) async fn confirm_seats(&self, group: GroupId) {
         if self.gathered.whole.lock().contains_key(&group) {
             let seats = self.following.client.locate(group).await.ok();
             (self.gathered.whole.lock())
-                .retain(|&id, it| id != group || Some(&*it) == seats.as_ref());
+                .retain(|&id, it| id != group || Some(&it.0) == seats.as_ref());
         }
     }
 }

@@ -135,7 +135,7 @@ impl Ended {
             let mut vouched = Vouched::ByMinority;
             if is_drained {
                 let drained = timeout(PATIENCE, drain(client, spec, Duration::MAX)).await;
-                vouched = drained.unwrap_or(vouched);
+                vouched = drained.map_or(vouched, |it| it.0);
             }
             let looked = self.following.look(&self.region).await;
             vouched = vouched.min(looked.unwrap_or(Vouched::ByMinority));

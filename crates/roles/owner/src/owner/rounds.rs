@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use regraft_carry::Carried;
-use regraft_control::{Command, Pick, Refusal, Round, Terms};
+use regraft_control::{Command, Conclusion, Pick, Refusal, Round, Terms};
 use regraft_diff::Rewrite;
 use regraft_job::pace::TRIES_PER_MS;
 use regraft_job::protocol::{Experience, Tally};
@@ -422,7 +422,10 @@ impl Owner {
     /// The search may end while this waits. Control is blamed for that only once it is overdue.
     async fn commit_round(&self, round: Round) -> Result<(), Refusal> {
         let client = &self.following.client;
-        let command = Command::CommitRound(self.mandate.fence, round);
+        let command = match round.note == GATHERED {
+            true => Command::Conclude(self.mandate.fence, self.halts(), Conclusion::Round(round)),
+            false => Command::CommitRound(self.mandate.fence, round),
+        };
         let mut committed = std::pin::pin!(commit(client, command));
         self.searched.lock().symptom = None;
         if let Ok(outcome) = timeout(CONTROL_OVERDUE, &mut committed).await {

@@ -1,6 +1,6 @@
 //! No clock makes a result final, and the deadline needs neither that nor an owner.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use regraft_client::{Options, remote};
 use regraft_job::stored::{FileGroup, Notes};
 use regraft_owner::Limit;
@@ -9,6 +9,7 @@ use regraft_simulator::{Cut, World};
 use tokio::time::{sleep, sleep_until};
 
 use crate::absences::ending;
+use crate::losses::{MISPLACED, keep_owner_off, run_apart};
 use crate::owners::block_staging;
 use crate::pairs::{begin, cancel, expect_reported};
 use crate::script::{JOB, Script, run, seconds, standing};
@@ -154,6 +155,56 @@ fn a_stored_copy_that_is_false_does_not_become_the_final_result() {
     });
 }
 
+/// Cuts each of `two` nodes off from all others.
+async fn keep_the_halt_from(script: &Script, two: &[usize]) {
+    // A silent cut would deliver the halt when it heals.
+    let mut machines = Vec::new();
+    for node in 0..=script.nodes {
+        machines.push(script.order(node, |_, id| id).await);
+    }
+    for (&near, &far) in two
+        .iter()
+        .flat_map(|a| machines.iter().map(move |b| (a, b)))
+    {
+        if machines[near] != far {
+            let cut = move |world: &mut World, id| world.set_cut(id, far, Some(Cut::Rejecting));
+            script.order(near, cut).await;
+        }
+    }
+}
+
+/// Two replicas miss the halt. They begin a successor while the owner, who has gathered the region, waits for its files.
+#[test]
+fn a_result_has_the_diffs_of_a_successor_that_began_after_its_region_was_gathered() {
+    run_apart(19, async |script| {
+        let (script, groups) = begin(script, 1, 60.0).await?;
+        let files = script.until(|_| true).await.input.unwrap().files.group;
+        let (files, due) = (script.replicas(files).await?, deadline(&script).await?);
+        let mut three = script.replicas(groups[0]).await?;
+        ensure!(three.iter().all(|it| !files.contains(it)), MISPLACED);
+        cancel(&script, groups[0], &[0]).await?;
+        keep_owner_off(&script, &[&files[..], &three].concat()).await?;
+        let (two, owner) = (three.split_off(3), script.owner().await?);
+        let diff = crate::pairs::cancellation(&script, groups[0], 2).await?;
+        sleep_until(due - seconds(15.0)).await;
+        script.set_paused(&files, true);
+        sleep(seconds(10.0)).await;
+        keep_the_halt_from(&script, &two).await;
+        sleep_until(due + seconds(2.0)).await;
+        script.part(&three);
+        sleep(seconds(40.0)).await;
+        crate::pairs::save(&script, groups[0], &[diff]).await?;
+        ensure!(script.owner().await? == owner, MISPLACED);
+        script.set_paused(&files, false);
+        sleep(seconds(30.0)).await;
+        script.part(&[]);
+        let last = ending(&script).await?;
+        let found = (last.after.two_qubit, last.stale, last.incomplete);
+        assert_eq!(found, (36, false, false));
+        Ok(())
+    });
+}
+
 #[test]
 fn a_region_that_has_ended_confirms_no_diff_in_a_successor_that_missed_its_halt() {
     run(1, 9, async |script| {
@@ -164,20 +215,7 @@ fn a_region_that_has_ended_confirms_no_diff_in_a_successor_that_missed_its_halt(
         let two = three.split_off(3);
         let diff = crate::pairs::cancellation(&script, groups[0], 0).await?;
         sleep(seconds(1.0)).await;
-        // A silent cut would deliver the halt when it heals.
-        let mut machines = Vec::new();
-        for node in 0..=script.nodes {
-            machines.push(script.order(node, |_, id| id).await);
-        }
-        for (&near, &far) in two
-            .iter()
-            .flat_map(|a| machines.iter().map(move |b| (a, b)))
-        {
-            if machines[near] != far {
-                let cut = move |world: &mut World, id| world.set_cut(id, far, Some(Cut::Rejecting));
-                script.order(near, cut).await;
-            }
-        }
+        keep_the_halt_from(&script, &two).await;
         script.until(|it| it.ending.is_some()).await;
         script.part(&three);
         sleep(seconds(60.0)).await;

@@ -36,7 +36,7 @@ fn has_gained_in(round: u32) -> impl Fn(&Circuit) -> bool {
 }
 
 /// Says that the loss of a group would take more with it than a script is about.
-const MISPLACED: &str = "the input or control would be lost too";
+pub const MISPLACED: &str = "the input or control would be lost too";
 
 /// An idle cluster would put a job's input and its first region on the same five voters. So another job takes memory
 /// on those, and more disk on the next five.
@@ -88,7 +88,7 @@ async fn voters(script: &Script) -> Result<Vec<usize>> {
     Ok(names.map(|it| it[1..].parse().unwrap()).collect())
 }
 
-async fn keep_owner_off(script: &Script, nodes: &[usize]) -> Result<()> {
+pub async fn keep_owner_off(script: &Script, nodes: &[usize]) -> Result<()> {
     while let owner = script.owner().await?
         && nodes.contains(&owner)
     {
