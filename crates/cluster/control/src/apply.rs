@@ -176,6 +176,9 @@ impl State {
             Command::Abandon(fence, group) => self.abandon(fence, group),
             Command::Split(fence, cost, count) => self.split(fence, cost, count),
             Command::AddPiece(fence, piece) => self.add_piece(fence, piece),
+            Command::ReinstatePiece(fence, piece, group, sources) => {
+                self.reinstate_piece(fence, (piece, *group), sources)
+            }
             Command::Postpone(fence, groups) => self.postpone(fence, groups),
             Command::AwaitRoom(fence, size) => self.await_room(fence, size),
             Command::Suspend(fence) => self.suspend(fence),

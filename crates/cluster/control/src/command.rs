@@ -270,6 +270,9 @@ pub enum Command {
     /// Ends regions whose diffs were all weighed once they had halted under these generations. It is refused if one
     /// has a later successor, which may have missed the halt and confirmed more.
     Conclude(Fence, Vec<(GroupId, Generations)>, Conclusion),
+    /// Adds again a piece that a recovery may have lost. The group of its input is on its nodes already, and is as given
+    /// here unless control knows it. The pieces with these numbers must end so, since it was cut from their results.
+    ReinstatePiece(Fence, NewPiece, Box<crate::FoundGroup>, Vec<(u32, Ending)>),
 }
 
 /// What follows regions that are gathered.

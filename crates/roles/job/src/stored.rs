@@ -26,7 +26,7 @@ mod writer;
 pub use format::{Attachment, Attachments, File, InputManifest, ResultManifest, attachment};
 pub use group::FileGroup;
 pub use notes::{
-    CircuitNotes, Draft, DraftedGroup, Note, Notes, OwnerAddress, SavedResult, Serves,
+    CircuitNotes, Draft, DraftedGroup, Note, Notes, OwnerAddress, PieceDraft, SavedResult, Serves,
 };
 pub use requests::{AcceptedRequest, ReportRequest, ResultRequest};
 pub use segments::Segments;

@@ -27,12 +27,12 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn add_piece(&mut self, fence: Fence, new: NewPiece) -> Checked {
-        let (parent, CircuitId { job, place }) = (self.fenced(fence)?, fence.circuit);
-        let split = parent.split.as_ref().ok_or(Refusal::Superseded)?;
+    /// Whether the circuit of `fence` lacks the `new` piece, and may have it next.
+    pub(super) fn check_piece(&self, fence: Fence, new: &NewPiece) -> Checked<bool> {
+        let split = (self.fenced(fence)?.split.as_ref()).ok_or(Refusal::Superseded)?;
         let (number, known) = (new.number as usize, split.places.len());
         if number < known {
-            return Ok(());
+            return Ok(false);
         }
         require_valid(number == known, "pieces are added in their order")?;
         require_at_most(number + 1, 2 * Split::MAX_COUNT, "pieces")?;
@@ -40,8 +40,16 @@ impl State {
             new.input.owner_bytes <= crate::tables::MAX_BYTES,
             Refusal::NoRoom(new.input.owner_bytes),
         )?;
+        Ok(true)
+    }
+
+    pub(super) fn add_piece(&mut self, fence: Fence, new: NewPiece) -> Checked {
+        if !self.check_piece(fence, &new)? {
+            return Ok(());
+        }
+        let (parent, CircuitId { job, place }) = (self.fenced(fence)?, fence.circuit);
         let piece = Circuit {
-            name: format!("{}/{number}", parent.name),
+            name: format!("{}/{}", parent.name, new.number),
             parent: Some(place),
             due_ms: Some(new.due_ms),
             ..Circuit::default()

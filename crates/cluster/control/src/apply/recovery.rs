@@ -1,12 +1,14 @@
 //! Going on after decisions were lost.
 
+use std::collections::BTreeMap;
+
 use super::adoptions::check_group;
 use super::{Checked, require, require_at_most, require_valid};
 use crate::adoption::FoundGroup;
 use crate::command::{Fence, Refusal};
 use crate::group::{Holder, Kind, Stage};
-use crate::ids::CircuitId;
-use crate::job::Round;
+use crate::ids::{CircuitId, JobKey};
+use crate::job::{Ending, NewPiece, Round};
 use crate::state::State;
 
 /// Between two recoveries, no seat's generation and no circuit's epoch rises by so much.
@@ -90,16 +92,66 @@ impl State {
             require(!is_taken, Refusal::Superseded)?;
         }
 
-        let generation = self.version().recoveries * STRIDE;
-        for mut found in groups {
+        for found in groups {
             let id = found.id;
-            if self.group(id).is_err() {
-                found.kind = kind;
-                (found.seats.iter_mut()).for_each(|it| it.generation = generation);
-                self.add_found_group(job, found);
-            }
+            self.place_again(job, FoundGroup { kind, ..found });
             self.set_stage(id, Stage::Placed);
         }
         self.commit_round(fence, round)
+    }
+
+    /// Takes in a group whose placing a recovery has lost, above any generation that it may have had.
+    fn place_again(&mut self, job: JobKey, mut found: FoundGroup) {
+        if self.group(found.id).is_err() {
+            let generation = self.version().recoveries * STRIDE;
+            (found.seats.iter_mut()).for_each(|it| it.generation = generation);
+            self.add_found_group(job, found);
+        }
+    }
+
+    pub(super) fn reinstate_piece(
+        &mut self,
+        fence: Fence,
+        (new, found): (NewPiece, FoundGroup),
+        sources: Vec<(u32, Ending)>,
+    ) -> Checked {
+        if !self.check_piece(fence, &new)? {
+            return Ok(());
+        }
+        check_group(&found)?;
+        let (job, kind) = (fence.circuit.job, Kind::Files);
+        require_valid(found.id == new.input.files.group, "a piece has its group")?;
+        let is_taken = (self.group(found.id))
+            .is_ok_and(|it| (it.job, it.kind) != (job, kind) || !it.is_kept_whole());
+        require(!is_taken, Refusal::Superseded)?;
+        let (mut endings, places) = (BTreeMap::new(), self.fenced(fence)?.pieces());
+        for (number, ending) in sources {
+            let place = *places.get(number as usize).ok_or(Refusal::Superseded)?;
+            let circuit = CircuitId { job, place };
+            let (source, Ending::Final(cost, files) | Ending::Stale(cost, files)) =
+                (self.circuit(circuit)?, &ending)
+            else {
+                return Err(Refusal::Invalid("a piece is cut from results".into()));
+            };
+            let is_short = source.promised().is_some_and(|it| it < *cost);
+            let may_end_so = source.input.is_some_and(|it| it.files.group == files.group)
+                && !(is_short && matches!(ending, Ending::Final(..)));
+            let fits = (source.ending.as_ref()).map_or(may_end_so, |it| *it == ending);
+            require(fits, Refusal::Superseded)?;
+            endings.insert(circuit, (source.epoch, ending));
+        }
+
+        for (circuit, (epoch, ending)) in endings {
+            self.finish(Fence { circuit, epoch }, ending)?;
+        }
+        self.place_again(job, FoundGroup { kind, ..found });
+        self.add_piece(fence, new)?;
+        // As if it had run through the recovery, it is above any owner that it has had.
+        let place = self.fenced(fence)?.pieces()[new.number as usize];
+        let least = self.version().recoveries * STRIDE;
+        self.edit_circuit(CircuitId { job, place }, |it| {
+            it.epoch = it.epoch.max(least)
+        });
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use regraft_circuit::Cost;
-use regraft_control::{Circuit, Ending, Input, JobKey, Round, Split, Stored};
+use regraft_control::{Circuit, Ending, Input, JobKey, NewPiece, Round, Split, Stored};
 use regraft_node::NodeName;
 use regraft_store::{BlobId, Wire};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,8 @@ pub enum Note {
     Terms(Option<String>, Option<u64>),
     /// It is searched in pieces, and its owner is about to report so many two-qubit gates.
     Reported(u32, i64),
+    /// Its owner is about to add a piece.
+    Piece(u32, Box<PieceDraft>),
 }
 
 impl Wire for Note {}
@@ -65,7 +67,22 @@ pub struct Draft {
     pub groups: Vec<DraftedGroup>,
 }
 
-/// A region's group, as it was placed.
+/// All that it takes to [reinstate](regraft_control::Command::ReinstatePiece) a piece.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceDraft {
+    /// As in a [`Draft`].
+    pub author: (u32, u32),
+    /// What its circuit costs once lowered, and into how many first pieces that is cut.
+    pub split: (Cost, u32),
+    /// As control gets it.
+    pub piece: NewPiece,
+    /// That of its input.
+    pub group: DraftedGroup,
+    /// The number and the ending of each piece from whose result it is cut.
+    pub sources: Vec<(u32, Ending)>,
+}
+
+/// A group, as it was placed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DraftedGroup {
     /// For people.
@@ -182,7 +199,11 @@ impl Notes {
             Note::Terms(name, keep_ms) => {
                 keep_least(&mut self.terms, (name, keep_ms), Clone::clone)
             }
-            Note::Working { .. } | Note::Gains(..) | Note::Draft(..) | Note::Reported(..) => {}
+            Note::Working { .. }
+            | Note::Gains(..)
+            | Note::Draft(..)
+            | Note::Reported(..)
+            | Note::Piece(..) => {}
             // There are two of a number only if control has been restored.
             Note::Round(place, number, round) => {
                 let rounds = &mut self.at(place).rounds;

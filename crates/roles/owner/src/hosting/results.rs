@@ -33,6 +33,7 @@ use super::tenure::{NodeFault, Tenure};
 use crate::blocking::{in_background, work_on};
 use crate::following::COUNTS_PATIENCE;
 use crate::owner::RETRY;
+use crate::owner::drafts::Drafts;
 use crate::pace::writing_s;
 use crate::{CheckedCircuit, Following, Mandate, Owner, Recipe, Syndromes};
 
@@ -70,6 +71,13 @@ pub(super) struct Work {
     is_deserted: AtomicBool,
     /// The latest result, after the searched cost that it is of. It is held while one is saved.
     saved: tokio::sync::Mutex<Option<(Cost, SavedResult)>>,
+}
+
+impl Dossier {
+    /// Where its owner notes each decision that a recovery may lose.
+    pub fn drafts(&self) -> Drafts {
+        Drafts::new(self.files.clone(), self.manifest_id, self.brief.recoveries)
+    }
 }
 
 impl Work {
@@ -140,11 +148,7 @@ impl Work {
             moments: tenure.moments.subscribe(),
             local: None,
         };
-        let owner = Owner::new(following.clone(), mandate).drafting_in(
-            dossier.files.clone(),
-            dossier.manifest_id,
-            brief.recoveries,
-        );
+        let owner = Owner::new(following.clone(), mandate).drafting_in(dossier.drafts());
         Ok(Self {
             accepted: Mutex::new(brief.circuit.best.clone()),
             dossier,

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use regraft_circuit::Cost;
-use regraft_control::{Brief, Command, Ending, Input};
+use regraft_control::{Brief, Command, Ending};
 use regraft_job::stored::{FileGroup, ResultManifest, SavedResult, Segments, attachment};
 use regraft_node::plain_replica_bytes;
 use regraft_report::{Part, Sample, StopReason};
@@ -26,7 +26,7 @@ use regraft_runtime::time::Instant;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use self::pieces::{End, Pieces, SAVES_AHEAD, UnderWay};
+use self::pieces::{End, Pieces, SAVES_AHEAD, Saved, UnderWay};
 use self::timetable::{Needs, Timetable};
 use self::trail::Trail;
 use super::intake::Dossier;
@@ -78,7 +78,7 @@ pub(super) struct Splitting {
     row: Row,
     pieces: Arc<Pieces>,
     /// Takes those that control lacks, in their order.
-    saves: mpsc::Sender<UnderWay<Input>>,
+    saves: mpsc::Sender<UnderWay<Saved>>,
     /// By their numbers, each piece so far after its place in the row.
     made: Vec<(usize, Piece)>,
     proof: ProofSaver,
@@ -143,7 +143,7 @@ impl Splitting {
         let (saves, saved) = mpsc::channel(SAVES_AHEAD);
         let this = Self {
             saves,
-            pieces: Pieces::new(tenure.clone(), timetable, brief.circuit.pieces().into()),
+            pieces: Pieces::new((tenure.clone(), &dossier), timetable, row.input_cost()),
             proof: ProofSaver::new(tenure.clone(), dossier.files.clone()),
             reported: Arc::new(Mutex::new(brief.circuit.best.as_ref().map(|it| it.cost))),
             made: Vec::new(),

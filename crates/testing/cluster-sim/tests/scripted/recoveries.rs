@@ -1,10 +1,10 @@
 //! Control is recovered from a log that lacks some of a running circuit's rounds. No worker searches.
 
-use std::cell::Cell;
 use std::ffi::OsStr;
 
 use anyhow::{Result, ensure};
 use regraft_client::remote;
+use regraft_control::{Circuit, CircuitId, Input, Split};
 use regraft_owner::Recipe;
 use regraft_simulator::Image;
 use tokio::time::sleep;
@@ -76,14 +76,14 @@ fn so_do_those_of_a_group_whose_placing_it_has_lost_too() {
     lose_first_round(1);
 }
 
-/// Whether a result in pieces is marked, and whether it is as good as was shown.
-fn lose_pieces() -> (bool, bool) {
-    thread_local!(static OUTCOME: Cell<(bool, bool)> = const { Cell::new((false, false)) });
-    run(1, 5, async |script| {
+/// The log ends when the circuit is `known` so far, and control is recovered some seconds after it has had
+/// these `pieces`.
+fn lose_pieces(known: fn(&Circuit) -> bool, pieces: fn(&Split) -> bool) {
+    run(1, 5, async move |script| {
         let laggard = (script.leader().await? + 1) % script.nodes;
         let cut = async {
             let control = script.client.control();
-            while !(control.job(JOB).await).is_ok_and(|it| it.1.circuits[0].input.is_some()) {
+            while !(control.job(JOB).await).is_ok_and(|it| known(&it.1.circuits[0])) {
                 sleep(seconds(0.001)).await;
             }
             script.cut(&[laggard], &Vec::from_iter(0..script.nodes));
@@ -93,29 +93,52 @@ fn lose_pieces() -> (bool, bool) {
             max_whole: Some(500),
             ..Recipe::default()
         };
-        tokio::try_join!(script.submit_by(recipe, TIME_S), cut)?;
-        let shown = script.gained().await.cost().unwrap().two_qubit;
+        tokio::try_join!(script.submit_by(recipe, 120.0), cut)?;
+        script.gained().await;
+        let has_them = |it: &Circuit| it.split.as_ref().is_some_and(pieces);
+        let places = script.until(has_them).await.pieces().to_vec();
+        sleep(seconds(3.0)).await;
         script.kill(script.nodes);
+        let (before, shown) = (inputs_of(&script, &places).await?, script.gained().await);
+        ensure!(shown.ending.is_none(), "it is too late");
         recover_from(&script, laggard).await?;
         sleep(seconds(10.0)).await;
         remote::stop(&script.client, JOB).await?;
         let result = script.fetch().await?.circuits.remove(0);
-        OUTCOME.set((result.stale, result.after.two_qubit <= shown));
+        assert!(!result.stale && !result.incomplete, "{result:?}");
+        assert!(result.after.two_qubit <= shown.cost().unwrap().two_qubit);
+        assert_eq!(inputs_of(&script, &places).await?, before);
         Ok(())
     });
-    OUTCOME.get()
+}
+
+/// Those of the pieces at these `places` of the job.
+async fn inputs_of(script: &Script, places: &[u32]) -> Result<Vec<Option<Input>>> {
+    let control = script.client.control();
+    let (job, mut inputs) = (control.job(JOB).await?.0, Vec::new());
+    for &place in places {
+        inputs.push((control.circuit(CircuitId { job, place }).await?.circuit).input);
+    }
+    Ok(inputs)
+}
+
+fn has_second_pieces(split: &Split) -> bool {
+    split.places.len() > split.count as usize
 }
 
 #[test]
-fn a_result_is_stale_if_a_recovery_has_lost_the_pieces_of_a_better_one() {
-    let (is_marked, is_as_shown) = lose_pieces();
-    assert!(is_marked || is_as_shown);
+fn the_diffs_of_pieces_count_though_a_recovery_has_lost_them() {
+    lose_pieces(|it| it.input.is_some(), |_| true);
 }
 
 #[test]
-#[should_panic(expected = "their gain is left out")]
-fn known_issue_pieces_that_a_recovery_has_lost_are_left_out_of_the_result() {
-    assert!(lose_pieces().1, "their gain is left out");
+fn so_do_those_of_pieces_that_were_cut_from_their_results() {
+    lose_pieces(|it| it.input.is_some(), has_second_pieces);
+}
+
+#[test]
+fn so_they_do_if_it_has_lost_only_the_endings_of_the_first_ones() {
+    lose_pieces(|it| it.best.is_some(), has_second_pieces);
 }
 
 #[test]

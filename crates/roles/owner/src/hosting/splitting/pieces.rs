@@ -13,7 +13,9 @@ use regraft_circuit::Cost;
 use regraft_control::{
     Best, Circuit, CircuitId, Command, Ending, Fence, Input, NewPiece, Refusal, Stored,
 };
-use regraft_job::stored::{Attachment, FileGroup, InputManifest, Notes, attachment};
+use regraft_job::stored::{
+    Attachment, DraftedGroup, FileGroup, InputManifest, Note, Notes, PieceDraft, attachment,
+};
 use regraft_node::Error;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::JoinSet;
@@ -26,6 +28,7 @@ use crate::Recipe;
 use crate::hosting::intake::Dossier;
 use crate::hosting::tenure::{FIRST_EPOCH, Tenure};
 use crate::huge::{Outcome, Salvage, owner_bytes, read_outcome};
+use crate::owner::drafts::Drafts;
 use crate::owner::{RETRY, commit, commit_all};
 
 /// The time between two reports of the whole circuit: this, and more for each piece and each circuit of the job.
@@ -66,6 +69,9 @@ impl<T: Send + 'static> UnderWay<T> {
     }
 }
 
+/// The input of a piece, and the group that has it.
+pub(super) type Saved = (Input, DraftedGroup);
+
 /// The pieces that control has.
 struct Added {
     /// By their numbers, their places in the job.
@@ -78,20 +84,32 @@ struct Added {
 pub(super) struct Pieces {
     tenure: Arc<Tenure>,
     timetable: Mutex<Timetable>,
+    /// That of the whole circuit, once lowered.
+    cost: Cost,
+    drafts: Drafts,
     added: watch::Sender<Added>,
     /// By their numbers, the groups of those that this owner has saved.
     groups: Mutex<BTreeMap<usize, FileGroup>>,
     /// By their places, the endings that it has gone by without control.
     assumed: Mutex<BTreeMap<u32, Ending>>,
+    /// By their numbers, the endings of those whose results it has read.
+    endings: Mutex<BTreeMap<usize, Ending>>,
     /// Whether any has had a second owner.
     pub has_changed_owners: AtomicBool,
 }
 
 impl Pieces {
-    pub fn new(tenure: Arc<Tenure>, timetable: Timetable, places: Vec<u32>) -> Arc<Self> {
-        let is_closed = false;
+    pub fn new(
+        (tenure, dossier): (Arc<Tenure>, &Dossier),
+        timetable: Timetable,
+        cost: Cost,
+    ) -> Arc<Self> {
+        let (places, is_closed) = (dossier.brief.circuit.pieces().into(), false);
         Arc::new(Self {
             tenure,
+            cost,
+            drafts: dossier.drafts(),
+            endings: Mutex::default(),
             timetable: Mutex::new(timetable),
             added: watch::Sender::new(Added { places, is_closed }),
             groups: Mutex::default(),
@@ -157,7 +175,7 @@ impl Pieces {
         number: usize,
         (input, gates): (Vec<u8>, u64),
         (dossier, recipe): (&Dossier, Recipe),
-    ) -> UnderWay<Input> {
+    ) -> UnderWay<Saved> {
         let library = dossier
             .manifest
             .attachments
@@ -177,11 +195,12 @@ impl Pieces {
             let (client, Fence { circuit, epoch }) = (&self.tenure.node.client, self.tenure.fence);
             // With a group each, results do not all go to five disks at once.
             let save = || async {
-                let group = format!("piece {}.{number}.{epoch}", circuit.place);
-                let group =
-                    FileGroup::found(client, circuit.job, group, STORED_BYTES_PER_GATE * gates)
-                        .await?;
-                let mut writer = group.writer();
+                let (title, bytes) = (
+                    format!("piece {}.{number}.{epoch}", circuit.place),
+                    STORED_BYTES_PER_GATE * gates,
+                );
+                let group = FileGroup::found(client, circuit.job, title.clone(), bytes).await?;
+                let (mut writer, spec) = (group.writer(), group.spec().clone());
                 self.groups.lock().insert(number, group);
                 let manifest = InputManifest {
                     name: name.clone(),
@@ -191,19 +210,23 @@ impl Pieces {
                     attachments: library.clone().into_iter().collect(),
                 };
                 let files = writer.input(NO_PLACE, &manifest);
-                writer.save().await.map(|()| files)
+                writer.save().await?;
+                let group = DraftedGroup {
+                    name: title,
+                    bytes,
+                    replicas: client.current(&spec).replicas,
+                };
+                let owner_bytes = owner_bytes(input.len() as u64, gates, &recipe);
+                anyhow::Ok((Input { files, owner_bytes }, group))
             };
-            Ok(Input {
-                files: self.tenure.insist(save).await?,
-                owner_bytes: owner_bytes(input.len() as u64, gates, &recipe),
-            })
+            self.tenure.insist(save).await
         })
     }
 
     /// Adds the pieces that control lacks as their `saves` end, until one is too late.
     pub async fn add_all(
         self: Arc<Self>,
-        mut saves: mpsc::Receiver<UnderWay<Input>>,
+        mut saves: mpsc::Receiver<UnderWay<Saved>>,
     ) -> anyhow::Result<()> {
         let saved = stream::poll_fn(|it| saves.poll_recv(it)).then(UnderWay::end);
         let mut saved = Box::pin(saved.ready_chunks(SAVES_AHEAD));
@@ -231,20 +254,34 @@ impl Pieces {
         outcome.inspect(|()| self.added.send_modify(|it| it.is_closed = true))
     }
 
-    /// Adds the next pieces, which have these `inputs`, in one proposal.
-    async fn add(&self, inputs: Vec<Input>) -> anyhow::Result<()> {
+    fn draft(&self, number: usize, (input, group): Saved) -> PieceDraft {
+        let (timetable, endings) = (*self.timetable.lock(), self.endings.lock());
+        let count = timetable.needs.count as usize;
+        // A later piece lies around the seam between two first ones.
+        let sources =
+            (number.checked_sub(count).into_iter()).flat_map(|it| endings.range(it..=it + 1));
+        PieceDraft {
+            author: self.drafts.author(self.tenure.fence),
+            split: (self.cost, count as u32),
+            piece: NewPiece {
+                number: number as u32,
+                input,
+                due_ms: timetable.due_ms(number),
+            },
+            group,
+            sources: sources.map(|(&it, end)| (it as u32, end.clone())).collect(),
+        }
+    }
+
+    /// Notes the next pieces, which have these `inputs`, and adds them in one proposal.
+    async fn add(&self, inputs: Vec<Saved>) -> anyhow::Result<()> {
         let (fence, first) = (self.tenure.fence, self.count());
-        let commands = Vec::from_iter((first..).zip(inputs).map(|(number, input)| {
-            let (number, due_ms) = (number as u32, self.timetable.lock().due_ms(number));
-            Command::AddPiece(
-                fence,
-                NewPiece {
-                    number,
-                    input,
-                    due_ms,
-                },
-            )
-        }));
+        let drafts = Vec::from_iter((first..).zip(inputs).map(|(at, it)| self.draft(at, it)));
+        let commands = Vec::from_iter(drafts.iter().map(|it| Command::AddPiece(fence, it.piece)));
+        let note = |it: PieceDraft| Note::Piece(fence.circuit.place, it.into());
+        self.drafts
+            .save(drafts.into_iter().map(note).collect())
+            .await;
         let count = first + commands.len();
         commit_all(&self.tenure.node.client, commands).await?;
         let places = self
@@ -275,6 +312,7 @@ impl Pieces {
         };
         Ok(Some(match ending {
             Ending::Final(_, files) | Ending::Stale(_, files) => {
+                self.endings.lock().insert(number, ending);
                 let read = self.tenure.insist(|| self.read(number, files));
                 End::Result(
                     self.tenure
