@@ -388,7 +388,20 @@ impl Original {
         self.how_worse(result)
     }
 
-    /// The same, apart from its bound on depth.
+    /// Whether each graph with fewer two-qubit gates is written just as it is searched, and meets no
+    /// [objection](Original::objection_to). Then none that is searched cheaper is written dearer.
+    pub fn is_written_as_searched(&self) -> bool {
+        let is_counted_unspelt =
+            (self.baseline.source.as_ref()).is_some_and(|it| it.is_counted_unspelt);
+        !self.checker.library().is_lowered_for_search()
+            && self.directions().is_empty()
+            && (self.depth.is_none() && self.executed_depth.is_none())
+            && !self.frame.has_bodies()
+            && !self.given().frame.has_lowered_a_huge_call()
+            && !is_counted_unspelt
+    }
+
+    /// Its [objection](Original::objection_to), apart from its bound on depth.
     pub fn how_worse(&self, result: &impl Gates) -> anyhow::Result<Option<Unchanged>> {
         let (before, gates) = (self.counts()?, self.checker.library().result_gates());
         let (cost, written) = (gates.cost_of(result), before.two_qubit - self.surplus());

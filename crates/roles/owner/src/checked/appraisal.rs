@@ -106,7 +106,20 @@ impl CheckedCircuit {
         }
         self.appraise()?;
         let (line, best) = self.lines.lock().cheapest.clone().expect("there is one");
-        for (region, pick) in line.regions.iter().zip(best.picks) {
+        self.turn_to(line, &best)
+    }
+
+    /// Makes a `reported` graph the best, though a cheaper one is checked. It fails unless that lay on the way there.
+    pub fn turn_back_to(&self, reported: &Best) -> anyhow::Result<()> {
+        let line = self.line();
+        let is_of_line =
+            (line.rounds, line.regions.len()) == (reported.rounds, reported.picks.len());
+        anyhow::ensure!(is_of_line, "it is of another round");
+        self.turn_to(line, reported)
+    }
+
+    fn turn_to(&self, line: Arc<Line>, best: &Best) -> anyhow::Result<()> {
+        for (region, &pick) in line.regions.iter().zip(&best.picks) {
             region.update(|follower| follower.turn_back(pick))?;
         }
         let mut lines = self.lines.lock();

@@ -8,11 +8,12 @@ use regraft_client::remote::{self, JobTerms, Named};
 use regraft_client::{JobFiles, Options};
 use regraft_control::{Ending, Purpose};
 use regraft_job::stored::{FileGroup, Notes, ResultManifest};
-use regraft_owner::{CouplingChoice, Limit, Recipe};
+use regraft_owner::{CouplingChoice, Limit, MaxDepth, Recipe};
 use regraft_qasm::Frame;
 use regraft_report::Report;
+use regraft_runtime::time::Instant;
 use regraft_store::{Batch, GroupId, Input};
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use crate::pairs::{GATES, begin, cancel, circuit, end, expect_reported};
 use crate::script::{JOB, Script, run, seconds, standing};
@@ -196,6 +197,55 @@ fn optimize_says_that_it_falls_short_of_the_reported_best() {
         assert!(fault.contains("and 36 were reported"), "{fault}");
         Ok(())
     });
+}
+
+/// The owner and most holders of the files are cut off after so many gates are `reported` gone, and before two more
+/// go. `optimize` must leave `written` ones.
+fn write_unrecorded(max_depth: MaxDepth, reported: u32, written: i64) {
+    run(0, 15, async move |script| {
+        let script = script.with_circuit(circuit(GATES));
+        script.set_paused(&[script.nodes], true);
+        let began = Instant::now();
+        let strike = async {
+            let group = crate::pairs::in_round(&script, 1).await[0];
+            cancel(&script, group, &[0][..reported as usize / 2]).await?;
+            expect_reported(&script, GATES as i64 - i64::from(reported), PATIENCE).await;
+            let region = script.replicas(group).await?;
+            let mut away = script.replicas(files_of(&script).await?.id()).await?;
+            away.sort_by_key(|it| region.contains(it));
+            away.truncate(3);
+            away.push(script.owner().await?);
+            sleep_until(began + seconds(34.0)).await;
+            script.part(&away);
+            sleep(seconds(0.02)).await;
+            cancel(&script, group, &[2]).await
+        };
+        let recipe = Recipe {
+            regions: Some(1),
+            max_depth,
+            coupling: CouplingChoice::All,
+            ..Recipe::default()
+        };
+        let optimize = script.optimize_by(standing(), recipe, 40.0);
+        let result = tokio::try_join!(optimize, strike)?.0.circuits.remove(0);
+        assert_eq!((result.after.two_qubit, result.stale), (written, true));
+        script.part(&[]);
+        let last = script.fetch().await?.circuits.remove(0);
+        assert_eq!(last.after.two_qubit, GATES as i64 - i64::from(reported) - 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_stand_in_that_cannot_record_its_result_gives_the_recorded_one() {
+    let bounded = MaxDepth::SAME;
+    write_unrecorded(bounded, 0, GATES as i64);
+    write_unrecorded(bounded, 2, GATES as i64 - 2);
+}
+
+#[test]
+fn it_keeps_gain_that_no_final_result_can_lack() {
+    write_unrecorded(MaxDepth::Unbounded, 0, GATES as i64 - 2);
 }
 
 #[test]

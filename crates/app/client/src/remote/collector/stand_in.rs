@@ -66,6 +66,13 @@ pub(in crate::remote) struct Made {
     stand_in: StandIn,
 }
 
+impl Made {
+    /// See [`StandIn::has_found_gain`].
+    pub fn has_found_gain(&self) -> bool {
+        self.stand_in.has_found_gain()
+    }
+}
+
 /// The way to what has been found for a circuit.
 pub(in crate::remote) struct Search<'a> {
     /// By control's last word. Without any, only a group from before any cut can be followed.
@@ -108,6 +115,21 @@ impl StandIn {
     /// Whether it has any gain but what was carried.
     pub fn has_found_gain(&self) -> bool {
         self.following.has_found_gain() || self.has_gained() && !self.following.has_carried()
+    }
+
+    /// Whether the final result may be worse than the gain that it has found, unless that is on record. The selections
+    /// that it follows are saved, so no final one is searched dearer. But one may be written dearer, or not at all.
+    fn needs_a_record(&self) -> bool {
+        let checked = &self.checked;
+        let has_cut = checked.cost().two_qubit < checked.input_cost.two_qubit;
+        self.has_found_gain() && !(has_cut && checked.original().is_written_as_searched())
+    }
+
+    /// Follows `checked` from now on.
+    fn adopt(&mut self, checked: Arc<CheckedCircuit>, collector: &Collector) {
+        let capacity = collector.resources.capacity.clone();
+        self.following = Following::new(self.client.clone(), capacity, checked.clone());
+        self.checked = checked;
     }
 
     /// Its part of the report, with these figures of its `own`, unless those of a `kept` pair have stayed.
@@ -301,15 +323,16 @@ impl Collector {
     ) -> anyhow::Result<Made> {
         let carried = stand_in.carried.take();
         if let Some((own, gain)) = carried.filter(|it| it.0.cost() < stand_in.checked.cost()) {
-            let capacity = self.resources.capacity.clone();
-            stand_in.following = Following::new(self.client.clone(), capacity, own.clone());
+            stand_in.adopt(own, self);
             stand_in.following.note_carried(gain);
-            stand_in.checked = own;
         }
         self.on_a_core(move |_| {
             let checked = &stand_in.checked;
             checked.turn_to_cheapest()?;
-            let pair = checked.stage_last()?;
+            let pair = match stand_in.needs_a_record() {
+                true => checked.stage_copy()?,
+                false => checked.stage_last()?,
+            };
             let mut record = Record::without_gain(pair.figures.after.cost());
             if pair.figures.proof.diffs > 0 {
                 let attachments = attachments_of(checked.original(), &pair.figures)?;
@@ -325,7 +348,40 @@ impl Collector {
         .await
     }
 
-    /// The same as a stored result would come, so that it is checked as it is `wanted`. It is of this `input` and `recipe`.
+    /// What to write in place of one that was `made` and could not be recorded: the `reported` best, or without any the
+    /// input. It keeps one that needs no record, or that has not come by way of that best.
+    pub(in crate::remote) async fn retreat(
+        self: &Arc<Self>,
+        mut made: Made,
+        reported: Option<Best>,
+    ) -> anyhow::Result<Made> {
+        if !made.stand_in.needs_a_record() {
+            return Ok(made);
+        }
+        self.on_a_core(move |this| {
+            let stand_in = &mut made.stand_in;
+            match &reported {
+                Some(best) if stand_in.checked.turn_back_to(best).is_ok() => {}
+                Some(_) => return Ok(made),
+                None => {
+                    let (name, target) =
+                        (stand_in.checked.name.clone(), stand_in.destination.clone());
+                    let input = CheckedCircuit::new(name, target, &this.resources.buffers);
+                    stand_in.adopt(input.into(), this);
+                }
+            }
+            drop(made.pair);
+            let pair = made.stand_in.checked.stage_last()?;
+            Ok(Made {
+                record: Record::without_gain(pair.figures.after.cost()),
+                pair,
+                stand_in: made.stand_in,
+            })
+        })
+        .await
+    }
+
+    /// [Makes](Collector::make) it as a stored result would come, so that it is checked as it is `wanted`. It is of this `input` and `recipe`.
     pub(in crate::remote) async fn draft(
         self: &Arc<Self>,
         stand_in: StandIn,

@@ -38,6 +38,13 @@ pub(super) fn with_fault(error: anyhow::Error, fault: Option<&str>) -> anyhow::E
     }
 }
 
+/// What to say of the result `name` of this `job`, whose last gain is left out since it is not on record for this `cause`.
+fn withheld(name: &str, job: &str, cause: &anyhow::Error) -> String {
+    format!(
+        "{name}: its last gain could not be stored, and is left to `regraft fetch {job}`: {cause:#}"
+    )
+}
+
 impl Race<'_> {
     /// What can be had without the owner, once the cluster's result can be waited for no longer.
     pub(super) async fn stand_in(&self) -> anyhow::Result<StandIn> {
@@ -272,18 +279,28 @@ impl Race<'_> {
     ) -> anyhow::Result<Part> {
         let Self { run, place, .. } = *self;
         let (fault, earlier) = (run.fault(place), run.verdicts[place].get().cloned());
-        let has_found_gain = stand_in.has_found_gain();
+        let mut has_found_gain = stand_in.has_found_gain();
+        let reported = self.progress().circuit.best;
         let written = async {
-            let made = run.collector.make(stand_in).await?;
-            let recorded = self.record(&made, shown).await;
+            let (name, mut warning) = (&run.upload.inputs[place].name, None);
+            let mut made = run.collector.make(stand_in).await?;
+            if let Err(cause) = self.record(&made, shown).await {
+                let found = made.record.cost;
+                made = run.collector.retreat(made, reported).await?;
+                has_found_gain &= made.has_found_gain();
+                warning = Some(match made.record.cost == found {
+                    true => unrecorded(name, &cause),
+                    false => withheld(name, &run.upload.id, &cause),
+                });
+            }
             let shown = match run.following.is_silent() {
                 true => Shown::of(None, &self.notes.lock())
                     .with_reported(self.progress().circuit.promised()),
                 false => shown,
             };
             let writing = (run.collector).write(made, run.stop_reason(), (earlier, shown));
-            let (mut part, name) = (writing.await?, &run.upload.inputs[place].name);
-            (part.warnings).extend(recorded.err().map(|it| unrecorded(name, &it)));
+            let mut part = writing.await?;
+            part.warnings.extend(warning);
             anyhow::Ok(part)
         };
         let mut part = (written.await).map_err(|it| with_fault(it, fault.as_deref()))?;
