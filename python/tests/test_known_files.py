@@ -1,7 +1,6 @@
 """Known issues of local runs: refusals, lost edits and false figures."""
 
 import subprocess
-from pathlib import Path
 
 import pytest
 from command_line import (
@@ -50,11 +49,3 @@ def test_known_issue_a_job_that_is_stopped_early_keeps_more_than_a_short_one() -
     in_time(reported("short") and reported("stopped"), "the results")
     short, stopped = (reported(it)[0]["after"]["two_qubit"] for it in ("short", "stopped"))
     promise(stopped <= 1.05 * short, (stopped, short))
-
-
-@known_issue
-def test_known_issue_a_link_to_nothing_among_the_inputs_is_left_out() -> None:
-    write_circuit("in/a.qasm", 2, ["cx q[0],q[1];"] * 2)
-    Path("in/team").symlink_to("../unmounted/team")
-    done = run(f"optimize in {BRIEFLY}", check=False)
-    promise("team" in done.stdout + done.stderr, "it does not name the link")

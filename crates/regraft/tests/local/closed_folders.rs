@@ -52,7 +52,11 @@ fn so_does_one_behind_a_closed_folder() {
         for name in ["in/a.qasm", file] {
             desk.write(name, &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];"));
         }
-        for (target, link) in [("../far/team", "team"), ("gone", "log"), ("ring", "ring")] {
+        for (target, link) in [
+            ("../far/team", "team"),
+            ("gone", "log.txt"),
+            ("ring", "ring"),
+        ] {
             let _the_folder_may_be_there = symlink(target, desk.path("in").join(link));
         }
         let made = run_with_mode(&desk, closed, "optimize in --out out --tries 1k");
@@ -69,6 +73,25 @@ fn so_does_one_behind_a_closed_folder() {
         let checked = run_with_mode(&desk, closed, "verify in out");
         assert_eq!(checked.status.code(), Some(2), "{}", stderr(&checked));
     }
+}
+
+#[test]
+fn so_does_a_link_to_nothing_that_may_have_been_one() {
+    let desk = Desk::new();
+    desk.write("in/a.qasm", &format!("{HEADER}cx q[0],q[1]; cx q[0],q[1];"));
+    symlink("../unmounted/notes.txt", desk.path("in/notes.txt")).unwrap();
+    let made = desk.run("optimize in --out out --tries 1k");
+    assert!(made.status.success() && stderr(&made).contains("notes.txt is a link to nothing"));
+    for link in ["in/team", "in/v1.2"] {
+        symlink("../unmounted/team", desk.path(link)).unwrap();
+    }
+    let made = desk.run("optimize in --out out --tries 1k");
+    assert_eq!(made.status.code(), Some(1), "{}", stderr(&made));
+    let report = desk.report("out");
+    assert_eq!(report["failures"][0]["name"], "team/*.qasm");
+    assert_eq!(report["failures"][1]["name"], "v1.2/*.qasm");
+    assert_eq!(report["circuits"][0]["name"], "a.qasm");
+    assert_eq!(desk.run("verify in out").status.code(), Some(2));
 }
 
 /// A desk whose first night has gained on `in/sub/a.qasm`, with that result's two-qubit gates.

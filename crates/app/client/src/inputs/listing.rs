@@ -28,10 +28,22 @@ fn has_reports(folder: &Path) -> bool {
         .all(|it| folder.join(it).is_file())
 }
 
-/// Whether `path` is a folder, or cannot be examined and may well be one.
+/// Whether `path` is a link whose target is gone, as when a disk is not mounted.
+fn leads_nowhere(path: &Path) -> bool {
+    let is_absent =
+        |it: io::Error| matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+    path.is_symlink() && path.metadata().is_err_and(is_absent)
+}
+
+/// Whether `path` is a folder, or cannot be examined and may well be one. A link to nothing is judged by its name:
+/// `notes.txt` is a file's, and `team` and `v1.2` are not.
 fn may_be_a_folder(path: &Path) -> bool {
     match path.metadata() {
         Ok(metadata) => metadata.is_dir(),
+        Err(_) if leads_nowhere(path) => {
+            let ending = path.extension().and_then(|it| it.as_bytes().first());
+            !ending.is_some_and(u8::is_ascii_alphabetic)
+        }
         Err(error) => {
             let is_absent = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
             let is_a_loop = error.raw_os_error() == Some(Errno::LOOP.raw_os_error());
@@ -199,8 +211,12 @@ impl Listing<'_> {
                 // `gzip -k` leaves both.
                 let is_a_copy = plain != *it && plain.is_file();
                 // A subfolder that cannot be listed fails as a file that cannot be read does.
-                has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy
-                    || may_be_a_folder(it)
+                let is_input = has_ending(&plain, &ENDINGS) && !is_result(&plain) && !is_a_copy
+                    || may_be_a_folder(it);
+                if !is_input && leads_nowhere(it) {
+                    tracing::warn!("{} is a link to nothing, and is left out", it.display());
+                }
+                is_input
             });
         }
         let mut added = Vec::new();
