@@ -219,12 +219,10 @@ impl Survey {
             _ => it.stats.saved,
         };
         let earlier = |seat: &Seated| self.samples(&seat.name)?.before.group(group.group);
+        let serving = (group.seats.iter()).filter_map(|seat| self.serving(group, seat));
+        let latest = serving.clone().map(size).max();
         let most = (group.seats.iter().filter_map(earlier).map(size).max())
-            .filter(|_| group.stage == Stage::Retired);
-        let serving = group
-            .seats
-            .iter()
-            .filter_map(|seat| self.serving(group, seat));
+            .filter(|&it| group.stage == Stage::Retired || Some(it) >= latest);
         (serving.filter(|it| it.is_caught_up() && most <= Some(size(it)))).count()
     }
 

@@ -165,6 +165,29 @@ fn a_deletion_that_only_one_node_can_pass_on_does_not_stop_that_node() {
 }
 
 #[test]
+fn a_replica_that_lacks_a_saved_diff_is_not_ready_though_its_group_is_in_use() {
+    let cluster = Cluster::new(5);
+    let mut wiring = Wiring::new(&cluster, "0");
+    let (_job, circuit, diff) = Job::on_one_pair(&cluster);
+    let (group, replicas) = (
+        circuit["group"].as_str().unwrap(),
+        strings(&circuit["replicas"]),
+    );
+    succeed(&mut cluster.command(&["status", "--wait=1m"]));
+    let status = cluster.status();
+    let is_idle = |it: &&str| status["control"]["leader"] != *it && circuit["owner"] != *it;
+    let deaf = replicas.iter().copied().rfind(is_idle).unwrap();
+    let others = Vec::from_iter(replicas.iter().copied().filter(|&it| it != deaf));
+    others.iter().for_each(|other| wiring.cut(other, &[deaf]));
+    (others.iter()).for_each(|other| cluster.await_cut(other, &[deaf]));
+    let mut save = cluster.command(&["store", "save", group, "--node", others[0]]);
+    assert_eq!(exchange(&mut save, &[diff])[0]["status"], "saved");
+    let mut digest = cluster.command(&["store", "digest", group, "--node", deaf]);
+    assert_eq!(exchange(&mut digest, &[])[0]["diffs"], 0);
+    assert_eq!(cluster.status()["circuits"][0]["ready_replicas"], 4);
+}
+
+#[test]
 fn a_finished_group_is_whole_only_once_a_replica_that_was_cut_off_has_its_last_diffs() {
     let cluster = Cluster::new(5);
     let mut wiring = Wiring::new(&cluster, "0");
