@@ -1,5 +1,8 @@
 //! Jobs whose groups move to other machines, or are lost.
 
+use std::fs;
+use std::process::{Command, Output};
+
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use regraft_control::{Seated, Seating};
 use serde_json::Value;
@@ -12,6 +15,15 @@ use crate::jobs::{Job, best};
 
 fn searching_with_quick_repair(nodes: usize) -> Cluster {
     Cluster::searching_with(nodes, &["--repair-after", "2s"])
+}
+
+/// Runs a `command` that must succeed, unless the dead nodes had control's leader or most holders of the job's files.
+fn unless_in_doubt(command: &mut Command) -> Output {
+    let output = command.output().unwrap();
+    let is_in_doubt =
+        String::from_utf8_lossy(&output.stderr).contains("a better one may have been");
+    assert_eq!(output.status.code(), Some(is_in_doubt.into()), "{output:?}");
+    output
 }
 
 /// As control has them, if it answers.
@@ -73,14 +85,14 @@ fn a_paused_client_writes_what_its_circuit_has_gained_after_all_of_its_first_rep
     job.interrupt();
     let written = job.verified()["after"]["two_qubit"].as_i64().unwrap();
     assert!(written < best(&circuit), "{written}");
-    let fetched = job.fetch(&later, "10s");
-    assert_eq!(fetched["after"]["two_qubit"], written);
+    fs::remove_dir_all(cluster.path("out")).unwrap();
+    let mut fetch = cluster.command(&["fetch", later["job"].as_str().unwrap(), "--out"]);
+    unless_in_doubt(fetch.arg(cluster.path("out")));
+    assert_eq!(job.verified()["after"]["two_qubit"], written);
     let files = ["a.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
     let mut export = cluster.command(&["store", "export", circuit["group"].as_str().unwrap()]);
-    assert_eq!(
-        exchange(export.args(&files), &[])[0]["cost"]["two_qubit"],
-        written
-    );
+    let exported = json(&unless_in_doubt(export.args(&files)));
+    assert_eq!(exported["cost"]["two_qubit"], written);
     succeed(regraft().arg("verify").args(&files));
 }
 
@@ -167,6 +179,6 @@ fn without_a_client_a_group_whose_replicas_cannot_catch_up_is_fetched() {
     let replicas = strings(&circuit["replicas"]);
     cluster.kill_all(&replicas);
     let _restarted = Vec::from_iter(replicas[3..].iter().map(|node| cluster.run(node)));
-    let report = json(&succeed(&mut fetch));
+    let report = json(&unless_in_doubt(&mut fetch));
     assert_eq!(report["circuits"][0]["after"]["gates"], 0, "{report}");
 }
