@@ -1,12 +1,12 @@
 //! Tells holders that are away from those that are lost.
 //!
-//! A group may lack saved records while it has no majority, and while it goes on without [unheard](Group::unheard)
+//! A group may lack saved records while no majority has caught up since its start, and while it goes on without [unheard](Group::unheard)
 //! holders. Those are awaited until each has merged its log, or has *forfeited* it: it is removed or given up, or is
 //! back with no log. Every saved record had three holders, so three forfeits make a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use regraft_store::{GroupId, SAVED_COPIES};
+use regraft_store::{GroupId, SAVED_COPIES, quorum};
 use serde::{Deserialize, Serialize};
 
 use crate::group::{Group, Holder, Stage};
@@ -70,6 +70,11 @@ impl State {
             .filter(|it| it.1.is_kept_whole())
     }
 
+    /// Those that serve `group`, and whose disks cannot have gone back since they last caught up.
+    fn sure_holders<'a>(&'a self, group: &'a Group) -> impl Iterator<Item = &'a Holder> {
+        (group.seats.iter()).filter(|it| self.is_serving(it) && !it.has_restarted())
+    }
+
     /// The holders that `group` waits for.
     fn awaited(&self, id: GroupId, group: &Group) -> BTreeSet<NodeId> {
         let mut awaited = BTreeSet::from_iter(group.unheard.iter().copied());
@@ -89,6 +94,9 @@ impl State {
             if awaited.is_empty() && is_left {
                 awaited.extend(away().map(|it| it.node));
             }
+        } else if self.sure_holders(group).count() < quorum(group.seats.len()) {
+            let is_away = |&it: &NodeId| !self.nodes()[&it].is_up() && !self.is_written_off(it);
+            awaited.extend(group.nodes().filter(is_away));
         }
         awaited.retain(|it| self.nodes().contains_key(it));
         awaited

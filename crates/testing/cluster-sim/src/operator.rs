@@ -4,8 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use regraft_control::Command;
+use regraft_control::{Command, Group, NodeId};
 use regraft_node::{Client, NodeName};
+use regraft_store::quorum;
 use tokio::time::{sleep, timeout};
 
 use crate::shared::{Fate, RETRY, Shared};
@@ -33,7 +34,15 @@ pub(crate) async fn run(shared: Rc<Shared>) -> Result<()> {
     }
 }
 
-/// Removes the destroyed nodes that a successor waits for, as `status` advises. Its reads are stale until then.
+/// Whether `node` has a seat in `group`, and too few others have caught up since their start.
+fn is_stale_without(group: &Group, node: NodeId) -> bool {
+    let others = group.seats.iter().filter(|it| it.node != node);
+    let restarted = others.clone().filter(|it| it.has_restarted()).count();
+    let others = others.count();
+    others < group.seats.len() && restarted > 0 && others - restarted < quorum(group.seats.len())
+}
+
+/// Removes the destroyed nodes that a successor or a restarted replica waits for, as `status` advises. Its reads are stale until then.
 async fn give_up_the_unheard(shared: &Shared, client: &Client) {
     let removals = shared.control(|state| {
         let gone = shared
@@ -41,9 +50,17 @@ async fn give_up_the_unheard(shared: &Shared, client: &Client) {
             .iter()
             .filter(|it| it.1.borrow().fate == Fate::Gone);
         let gone = gone.filter_map(|it| state.node_named(it.0.as_str()));
-        let awaited =
-            gone.filter(|node| state.groups().values().any(|it| it.unheard.contains(node)));
-        Vec::from_iter(awaited.map(Command::Remove))
+        let mut commands = Vec::new();
+        for node in gone {
+            let mut groups = state.groups().values();
+            if groups.clone().any(|it| is_stale_without(it, node)) {
+                let starts = state.nodes()[&node].starts;
+                commands.extend([Command::Drain(node, starts), Command::Remove(node)]);
+            } else if groups.any(|it| it.unheard.contains(&node)) {
+                commands.push(Command::Remove(node));
+            }
+        }
+        commands
     });
     if let Some(removals) = removals.filter(|it| !it.is_empty()) {
         let _tried_again = timeout(PATIENCE, client.control().propose(removals)).await;

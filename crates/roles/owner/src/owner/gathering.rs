@@ -38,7 +38,7 @@ pub(super) struct Gathered {
 pub(crate) enum Attendance {
     Away,
     Serving,
-    /// Too few have caught up since a restart, and the others go on without that. They vouch for nothing.
+    /// All answer, but too few could catch up, and the others go on without that. They vouch for nothing.
     Stale,
 }
 
@@ -59,7 +59,8 @@ async fn attendance(client: Client, id: GroupId) -> Attendance {
             return Attendance::Serving;
         }
     }
-    match ready >= needed {
+    // One that is away may have what stale ones have lost.
+    match ready == group.replicas.len() {
         true => Attendance::Stale,
         false => Attendance::Away,
     }

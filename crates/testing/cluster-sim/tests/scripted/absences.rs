@@ -143,6 +143,12 @@ pub async fn give_up(script: &Script, nodes: &[usize]) -> Result<()> {
     tell(script, nodes, Command::GiveUp).await
 }
 
+/// Does what `cluster remove` does to dead `nodes` whose seats no other can take.
+pub async fn remove_seated(script: &Script, nodes: &[usize]) -> Result<()> {
+    tell(script, nodes, Command::Drain).await?;
+    remove(script, nodes).await
+}
+
 async fn remove(script: &Script, nodes: &[usize]) -> Result<()> {
     tell(script, nodes, |id, _| Command::Remove(id)).await
 }

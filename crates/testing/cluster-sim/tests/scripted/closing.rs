@@ -8,7 +8,7 @@ use regraft_runtime::time::Instant;
 use regraft_simulator::{Cut, World};
 use tokio::time::{sleep, sleep_until};
 
-use crate::absences::ending;
+use crate::absences::{ending, expect_postponed, remove_seated};
 use crate::losses::{MISPLACED, keep_owner_off, run_apart};
 use crate::owners::block_staging;
 use crate::pairs::{begin, cancel, expect_reported};
@@ -276,24 +276,44 @@ fn without_control_even_a_forced_run_replaces_no_cheaper_result() {
     });
 }
 
+/// One of five replicas is away when so many seconds are left, and so many others restart beside it. The circuit waits
+/// until that one `is_back`, or else is removed.
+fn restart_beside_an_absent_holder((left_s, restarted): (f64, usize), is_back: bool) {
+    run(1, 5, async move |script| {
+        let (script, groups) = begin(script, 1, 40.0).await?;
+        cancel(&script, groups[0], &[0]).await?;
+        expect_reported(&script, 38, seconds(10.0)).await;
+        let (due, owner) = (deadline(&script).await?, script.owner().await?);
+        let others = Vec::from_iter((0..5).filter(|&it| it != owner));
+        sleep_until(due - seconds(left_s)).await;
+        script.part(&others[..1]);
+        sleep(seconds(2.0)).await;
+        for &node in &others[1..=restarted] {
+            script.order(node, |world, id| world.kill(id)).await;
+        }
+        assert_eq!(expect_postponed(&script).await?.after.two_qubit, 38);
+        assert!(due.elapsed() < seconds(20.0), "{:?}", due.elapsed());
+        match is_back {
+            true => script.part(&[]),
+            false => remove_seated(&script, &others[..1]).await?,
+        }
+        let last = ending(&script).await?;
+        let found = (last.after.two_qubit, last.stale, last.incomplete);
+        assert_eq!(found, (38, false, false));
+        Ok(())
+    });
+}
+
 #[test]
-fn a_circuit_ends_though_only_some_of_the_replicas_that_are_left_go_on_stale() {
-    for restarted in [2, 3] {
-        run(1, 5, async move |script| {
-            let (script, groups) = begin(script, 1, 40.0).await?;
-            cancel(&script, groups[0], &[0]).await?;
-            expect_reported(&script, 38, seconds(10.0)).await;
-            let (due, owner) = (deadline(&script).await?, script.owner().await?);
-            let others = Vec::from_iter((0..5).filter(|&it| it != owner));
-            script.kill(others[0]);
-            sleep(seconds(6.0)).await;
-            for &node in &others[1..=restarted] {
-                script.order(node, |world, id| world.kill(id)).await;
-            }
-            let last = ending(&script).await?;
-            assert!(due.elapsed() < seconds(20.0), "{:?}", due.elapsed());
-            assert_eq!((last.after.two_qubit, last.stale), (38, false));
-            Ok(())
-        });
+fn stale_replicas_wait_for_the_holder_that_may_alone_have_a_diff() {
+    for fault in [(30.0, 2), (9.0, 2), (9.0, 3)] {
+        restart_beside_an_absent_holder(fault, true);
+    }
+}
+
+#[test]
+fn they_wait_no_longer_once_it_is_removed() {
+    for fault in [(30.0, 2), (30.0, 3)] {
+        restart_beside_an_absent_holder(fault, false);
     }
 }

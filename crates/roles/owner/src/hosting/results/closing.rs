@@ -58,6 +58,8 @@ pub(super) struct Closing {
     /// What was checked when that last changed, and when.
     moved: Option<((Cost, u64), u64)>,
     began_ms: Option<u64>,
+    /// Since when some replicas have been stale with none away. They catch up a moment after a holder's return.
+    stale_ms: Option<u64>,
     most_lag: Duration,
 }
 
@@ -71,11 +73,13 @@ impl Closing {
         let (is_due, is_awaited) = (now_ms >= due_ms, !found.awaited.is_empty());
         let are_away = is_awaited || found.attendance == Some(Attendance::Away);
         let has_asked = now_ms >= *self.began_ms.get_or_insert(now_ms) + SURVIVORS_MS;
+        let is_stale = !are_away && found.attendance == Some(Attendance::Stale);
+        self.stale_ms = is_stale.then(|| self.stale_ms.unwrap_or(now_ms));
         if is_due && is_awaited && (found.is_level || has_asked) {
             Step::Postpone(found.awaited)
-        } else if !are_away && found.attendance == Some(Attendance::Stale) {
+        } else if self.stale_ms.is_some_and(|it| now_ms >= it + patience_ms) {
             Step::WriteUnvouched
-        } else if now_ms >= due_ms.max(moved_ms).saturating_add(patience_ms) {
+        } else if !is_stale && now_ms >= due_ms.max(moved_ms).saturating_add(patience_ms) {
             Step::GiveBack
         } else if are_away || is_due && !found.has_copy {
             Step::Store { are_away }
@@ -132,6 +136,29 @@ mod tests {
         };
         assert_eq!(step(DUE_MS - 1, absent.clone()), store(true));
         assert_eq!(step(DUE_MS, absent), Step::Postpone(awaited));
+    }
+
+    #[test]
+    fn stale_replicas_end_a_circuit_only_if_they_stay_so_with_none_away() {
+        let mut closing = Closing::default();
+        let step = |s: u64| {
+            let attendance = Some(if s < 120 {
+                Attendance::Away
+            } else {
+                Attendance::Stale
+            });
+            closing.step(
+                1_000 * s,
+                DUE_MS,
+                Findings {
+                    attendance,
+                    ..checked(1)
+                },
+            )
+        };
+        let mut steps = (0..).map(step);
+        let end = steps.position(|it| matches!(it, Step::WriteUnvouched | Step::GiveBack));
+        assert_eq!((end, steps.next()), (Some(150), Some(Step::WriteUnvouched)));
     }
 
     #[test]
