@@ -223,14 +223,21 @@ impl Survey {
         }
     }
 
-    /// Whether nobody has gone on, and only copies have the latest log. No rule of the gate rests on it.
+    /// Whether nobody has gone on, and copies may have undone decisions: only they have the latest log, or a majority
+    /// needs no original. No rule of the gate rests on it.
     pub fn is_after_restore(&self) -> bool {
         let whole = || self.reports.values().filter(|it| !it.is_lost());
         let last = whole().map(|it| it.history.last()).max();
-        last.is_some()
-            && whole().all(|it| {
-                it.standing != Standing::CaughtUp && (it.is_copy || Some(it.history.last()) < last)
-            })
+        // A folder that has not run since its copy is as long as the others, and a restore may leave it as it is.
+        let is_original =
+            |id: &&NodeId| (self.reports.get(id)).is_some_and(|it| !it.is_lost() && !it.is_copy);
+        let has_few = |voters: &BTreeSet<NodeId>| {
+            2 * voters.iter().filter(is_original).count() < voters.len()
+        };
+        whole().any(|it| it.is_copy)
+            && whole().all(|it| it.standing != Standing::CaughtUp)
+            && (whole().all(|it| it.is_copy || Some(it.history.last()) < last)
+                || (self.membership()).is_some_and(|it| it.members.voters.iter().any(has_few)))
     }
 
     /// Whether nobody has gone on, and the latest log has so few voters that it can be [enough](Self::is_enough)
@@ -333,7 +340,7 @@ pub(super) mod tests {
 
     /// Capitals are copies, and `o` is an original with an older log.
     #[test]
-    fn an_empty_disk_sees_a_restore_if_only_copies_have_the_latest_log() {
+    fn any_disk_sees_a_restore_if_copies_may_have_undone_decisions() {
         let is_restore = |voters| {
             let report = |_, letter| {
                 let (standing, log) = match letter {
@@ -352,7 +359,16 @@ pub(super) mod tests {
             survey_of(voters, report).is_after_restore()
         };
         assert!(["bbUUU", "UUU", "oUUUb"].into_iter().all(is_restore));
-        assert!(!["bbb", "bUUuu", "UUc", "uuu"].into_iter().any(is_restore));
+        assert!(
+            ["uUUUU", "uuUUU", "bUUuu", "Uoooo"]
+                .into_iter()
+                .all(is_restore)
+        );
+        assert!(
+            !["bbb", "uUUuu", "bUuuu", "UUc", "uuu"]
+                .into_iter()
+                .any(is_restore)
+        );
     }
 
     #[test]
