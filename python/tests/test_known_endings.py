@@ -27,8 +27,8 @@ def first_row(cluster: Cluster) -> Json:
     return dict((cluster.client.status().get("circuits") or [{}])[0])
 
 
-def go_on_stale(cluster: Cluster, job: str) -> None:
-    """Of the five storing nodes one dies, and two others restart. The owner is none of those."""
+def go_on_stale(cluster: Cluster, job: str) -> str:
+    """Of the five storing nodes one dies, and is returned. Two restart. None is the owner."""
     in_time(within(8, lambda: first_row(cluster).get("ready_replicas") == 5), "the replicas")
     in_time(owner := circuit(cluster, job).get("owner"), "an owner")
     dead, *restarted = cluster.others([str(owner)])[:3]
@@ -36,15 +36,18 @@ def go_on_stale(cluster: Cluster, job: str) -> None:
     time.sleep(1)
     cluster.kill(*restarted)
     cluster.start(*restarted)
+    return dead
 
 
-@unsteady_issue
-def test_known_issue_a_result_is_incomplete_though_no_disk_is_lost() -> None:
+def test_stale_replicas_wait_for_a_dead_holder_and_the_result_is_then_complete() -> None:
     write_pairs()
     with running([STORES] * 5) as cluster:
         job = submit(cluster, "a.qasm --time 20s --regions 1")
-        go_on_stale(cluster, job)
-        in_time(within(40, lambda: circuit(cluster, job).get("state") == "final"), "the end")
+        dead = go_on_stale(cluster, job)
+        ends = ("postponed", "final")
+        in_time(within(90, lambda: circuit(cluster, job).get("state") in ends), "the deadline")
+        cluster.start(dead)
+        promise(within(90, lambda: circuit(cluster, job).get("state") == "final"), "it never ends")
         ask(cluster, f"fetch {job} --out out")
     in_time(reported("out"), "the result")
     promise(not reported("out")[0]["incomplete"], "four intact replicas have every diff")

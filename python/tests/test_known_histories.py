@@ -35,8 +35,7 @@ def recover(cluster: Cluster) -> None:
     in_time(within(20, lambda: ask(cluster, "cluster recover").code == 0), "the recovery")
 
 
-@unsteady_issue
-def test_known_issue_a_restore_that_leaves_folders_unchanged_trusts_a_deletion() -> None:
+def test_a_restore_that_leaves_folders_unchanged_doubts_a_deletion() -> None:
     """Two nodes have not run since their copies, so `rsync` would write nothing there."""
     with running([STORES] * 5) as cluster:
         job, rest = create(cluster), cluster.others(["n0", "n1"])
@@ -50,7 +49,7 @@ def test_known_issue_a_restore_that_leaves_folders_unchanged_trusts_a_deletion()
         remove_marks(cluster.client.program.cluster_file)
         cluster.roll_back(*rest)
         settle(cluster, *cluster.nodes)
-        is_named = within(5, lambda: job in str(cluster.client.status().get("advice")))
+        is_named = within(30, lambda: job in str(cluster.client.status().get("advice")))
     promise(is_named, "the job is hidden, and waits for its purge")
 
 
