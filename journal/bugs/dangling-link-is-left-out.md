@@ -4,8 +4,10 @@
 
 **Symptom.** A folder of inputs has a symbolic link to a subfolder that is gone, as when a disk is not mounted. `optimize` writes the other results, says nothing of it, and exits with 0.
 
-**Cause.** Not traced. A link with a circuit's ending fails as it should, so it seems to be passed over by its name.
+**Cause.** Whatever could not be examined counted as a folder, unless it was absent. A link whose target is absent fell under that exception.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues).
+**Fix.** Such a link fails as a closed subfolder does. Only its name can tell what it stood for, so one with a file's ending, such as `notes.txt`, is left out with a warning.
 
-**Test.** `known_issue_a_link_to_nothing_among_the_inputs_is_left_out`, which is expected to fail.
+**Cost.** A folder with a dead link such as `latest` now gives exit code 1.
+
+**Test.** `so_does_a_link_to_nothing_that_may_have_been_one`. An older test had a dead link `log` that must not fail, which is now `log.txt`.

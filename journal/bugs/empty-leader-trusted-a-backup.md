@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `an_empty_disk_sees_a_restore_if_only_copies_have_the_latest_log`, and `so_does_one_with_an_empty_folder_whichever_node_leads`, which shows the bug only when that folder wins.
+**Tests.** `any_disk_sees_a_restore_if_copies_may_have_undone_decisions`, and `so_does_one_with_an_empty_folder_whichever_node_leads`, which shows the bug only when that folder wins.

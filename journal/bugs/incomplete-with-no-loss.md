@@ -6,6 +6,6 @@
 
 **Cause.** A restarted replica cannot catch up without three that have, so it [goes on stale](partly-stale-region-never-ended.md). The owner ends such a circuit with the mark, and does not wait for the fifth.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues).
+**Fix.** Such a circuit now [waits for the fifth](final-without-the-third-holder.md). The mark after three wipes in turn is [open](../../README.md#known-issues).
 
-**Test.** `known_issue_a_result_is_incomplete_though_no_disk_is_lost`, which is expected to fail.
+**Test.** `stale_replicas_wait_for_a_dead_holder_and_the_result_is_then_complete`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts all answers. A group is stale if a majority is ready and no majority has caught up. Its circuit then ends marked `incomplete`, as it does with four stale replicas.
 
-**Test.** `a_circuit_ends_though_only_some_of_the_replicas_that_are_left_go_on_stale` (scripted).
+**That was wrong.** The absent holder [may alone have a diff](final-without-the-third-holder.md). The circuit is now postponed, and that entry has the tests.

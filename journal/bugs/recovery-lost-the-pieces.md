@@ -4,10 +4,14 @@
 
 **Cause.** A piece's drafts are in its own group of files, which control has lost with it. The next owner cuts the pieces anew, into new groups, and nothing told it what had been shown.
 
-**A part of a fix.** Each count of a circuit in pieces is noted beside its input before it is reported. After a recovery its owner reports the least again. A result that is worse is then stale, and says why.
+**A first step.** Each count of a circuit in pieces is noted beside its input before it is reported. After a recovery its owner reports the least again. A result that is worse is then stale, and says why.
 
-**Still open.** The lost pieces' diffs do not count, and a result that the new search makes as good is not marked. The notes have each piece's input and ending, so the owner could add them again, once control can take up their groups of files. That was not tried.
+**Fix.** Each piece is drafted beside the circuit's input before it is added, as a round is. After a recovery the owner proposes `ReinstatePiece` for each that control lacks, which takes up its group of files. The piece's own owner then reinstates its rounds. A piece around a seam is cut from two results, so its draft has their endings, and the same command ends those two so again.
 
-**Cost.** One small save for each report, which is one a second at most.
+**Not chosen.** The notes that `fetch` reads come only with the first reported gain, and name no nodes. Comparing a new piece's text with the old one needs no endings, but a first piece that is searched on gives another text, and the later piece's diffs would be lost.
 
-**Tests.** `a_result_is_stale_if_a_recovery_has_lost_the_pieces_of_a_better_one` and `known_issue_pieces_that_a_recovery_has_lost_are_left_out_of_the_result`.
+**Left.** As with a round, a piece is searched anew if the files took no save between its adding and its owner's death, or if 0.4.0 added it. So is one around a seam, if a first piece that control still had has ended otherwise before the owner is back. A worse result is then stale.
+
+**Cost.** One small save for each report, and one round trip for up to 16 pieces.
+
+**Tests.** `the_diffs_of_pieces_count_though_a_recovery_has_lost_them`, `so_do_those_of_pieces_that_were_cut_from_their_results` and `so_they_do_if_it_has_lost_only_the_endings_of_the_first_ones` (scripted).
