@@ -478,7 +478,7 @@ fn a_circuit_whose_input_only_absent_holders_have_is_postponed() {
 
 /// Four of five replicas that have restarted never vouch for a read, and control has no node to repair them with.
 #[test]
-fn a_group_that_goes_on_stale_does_not_keep_its_circuit_from_ending() {
+fn a_group_that_goes_on_stale_ends_its_circuit_once_the_fifth_is_back() {
     run(1, 5, async |script| {
         let (script, groups) = begin(script, 1, 30.0).await?;
         cancel(&script, groups[0], &[0]).await?;
@@ -488,8 +488,9 @@ fn a_group_that_goes_on_stale_does_not_keep_its_circuit_from_ending() {
         for node in 0..4 {
             script.order(node, |world, id| world.kill(id)).await;
         }
-        assert_eq!(ending(&script).await?.after.two_qubit, 38);
-        Ok(())
+        assert_eq!(expect_postponed(&script).await?.after.two_qubit, 38);
+        script.set_paused(&[4], false);
+        expect_final(&script, 38).await
     });
 }
 
