@@ -6,7 +6,7 @@
 
 **Cause.** A restore is known by the signs of a copy in a folder. A snapshot has none, and nor has a folder that was left as it is. [An empty folder's node](empty-leader-trusted-a-backup.md) now doubts with the others, but an unchanged one did not.
 
-**Fix.** The first voters to go on also doubt all deletions if some folder is a copy, and fewer than half of the voters are originals. A majority may then have decided what the restore has undone. Snapshots are still [open](../../README.md#known-issues).
+**Fix.** The first voters to go on also doubt all deletions if some folder is a copy, and fewer than half of the voters are originals. A majority may then have decided what the restore has undone. That alone failed the tester's script: the unchanged node went on first and saw the restore, but only a node with a copied or empty folder acted on that. Now any does. Snapshots are still [open](../../README.md#known-issues).
 
 **Cost.** After a blackout in which most voters were restored, wiped or absent, and one at least was restored, deleted jobs stay until they are deleted again.
 

@@ -128,6 +128,11 @@ impl Host {
         else {
             return Ok(false);
         };
+        // The first to go on may be one whose own folder shows no sign of the restore.
+        let has_begun = (self.controller()).is_some_and(|it| it.has_begun_a_restore());
+        if has_begun && !self.has_joined() && self.doubt_all_deletions(jobs).await? {
+            return Ok(true);
+        }
         if !keeper.doubts(orders, earlier_joins) {
             // While one leader lasts, no other history can have come in between.
             return Ok(orders.is_whole && self.retain_unseen_purges(jobs).await?);
