@@ -7,6 +7,7 @@ use regraft_qasm::read_angle;
 use regraft_rules::Library;
 use regraft_search::Searcher;
 
+use crate::circuits::{EIGHTH, circuit, gadget, h, rz};
 use crate::judge::{Judge, memory, tries};
 
 fn op(name: &str, angle: Angle) -> Op {
@@ -55,4 +56,24 @@ fn a_few_gates_on_a_wide_device_keep_to_its_pairs() {
     assert_eq!(left(None), Circuit::from_iter([cnot(&(a, c))]));
     let device = Coupling::from_iter([(0, 2), (a, b), (b, c)]);
     assert_eq!(left(Some(device)).gates.len(), 4);
+}
+
+#[test]
+fn a_huge_tile_whose_first_lap_has_not_paid_leaves_the_next_to_a_crowd() {
+    let step = |at: u64| {
+        let couplings = (1..40).flat_map(move |it| gadget(EIGHTH / 3 + at, it - 1, it));
+        couplings.chain((0..40).flat_map(move |it| [h(it), rz(EIGHTH / 5 + at, it), h(it)]))
+    };
+    let input = circuit((0..2_200).flat_map(step));
+    let (stay, coupling) = (3_000 * input.gates.len(), Coupling::of_circuit(&input));
+    let judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let mut search = judge.open(&mut searcher);
+    search.set_whole(true);
+    search.allow_stay(stay as u64);
+    while !search.has_had_first_pass() {
+        search.improve(&mut searcher, tries(1));
+    }
+    search.improve(&mut searcher, tries(1));
+    assert!(search.offers_lap());
 }
