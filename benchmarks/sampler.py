@@ -37,6 +37,7 @@ METRICS = {
     "found_diffs_total",
     "batches_pushed_back_total",
     "takeovers_total",
+    "lag_seconds",
     "disk_bytes",
     "replica_ready",
 }

@@ -23,7 +23,8 @@ THREADS = {
     "steward": "Stewards: extraction and tiles",
     "regraft": "Owners: reading, checking and writing",
     "roles": "Owners, and the calls of stewards and workers",
-    "node": "Calls, TLS, control and libraries",
+    "node": "Calls, TLS and libraries",
+    "control": "Control",
 }
 BUSY = "user", "nice", "system", "irq", "softirq"
 LEAST_SEARCH_MS = 100

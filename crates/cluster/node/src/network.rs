@@ -27,6 +27,8 @@ pub(crate) struct Network {
     pub keys: Keys,
     pub traffic: Arc<Traffic>,
     pub runtime: Handle,
+    /// Where control and its connections run, if that is apart from all else.
+    pub control_runtime: Option<Handle>,
     pub control: Arc<regraft_controller::Link>,
     pub lines: Arc<Lines>,
     dialer: Arc<Dialer>,
@@ -36,22 +38,23 @@ pub(crate) struct Network {
 /// All that it takes to make a link.
 struct Dialer {
     cluster_id: String,
-    keys: Keys,
     traffic: Arc<Traffic>,
-    runtime: Handle,
     directory: Mutex<Directory>,
 }
 
+/// The keys and the runtime of one kind of link.
+struct Way(Keys, Handle);
+
 impl Dialer {
-    fn dial(self: &Arc<Self>, node: &NodeName, said: Option<Address>) -> Arc<Link> {
+    fn dial(self: &Arc<Self>, way: &Way, node: &NodeName, said: Option<Address>) -> Arc<Link> {
         let (dialer, name) = (self.clone(), node.clone());
         let link = Link::new(
             self.full_name(node),
             self.size(),
             Box::new(move || dialer.directory.lock().addresses(&name, said.as_ref())),
-            self.keys.clone(),
+            way.0.clone(),
             self.traffic.clone(),
-            self.runtime.clone(),
+            way.1.clone(),
         );
         let dialer = self.clone();
         (link.meet).get_or_init(|| Box::new(move |name, address| dialer.meet(name, address)));
@@ -79,15 +82,24 @@ impl Dialer {
 impl Network {
     /// Loads the key of `role`. Must be called within a runtime.
     pub fn new(cluster: &Cluster, role: Role) -> Result<Arc<Self>, ClusterError> {
+        Self::with_control_on(None, cluster, role)
+    }
+
+    /// The same, with control's connections on a runtime of their own, if one is given.
+    pub fn with_control_on(
+        control_runtime: Option<Handle>,
+        cluster: &Cluster,
+        role: Role,
+    ) -> Result<Arc<Self>, ClusterError> {
         raise_open_file_limit();
+        let (keys, runtime) = (cluster.keys(role)?, Handle::current());
         let dialer = Arc::new(Dialer {
             cluster_id: cluster.id().into(),
-            keys: cluster.keys(role)?,
             traffic: Arc::default(),
-            runtime: Handle::current(),
             directory: Mutex::new(Directory::new(cluster)),
         });
-        let lines = Lines::new(dialer.clone());
+        let lines_runtime = control_runtime.as_ref().unwrap_or(&runtime).clone();
+        let lines = Lines::new(dialer.clone(), Way(keys.for_control(), lines_runtime));
         let contacts = cluster.contacts();
         // A node must be able to join a cluster that is smaller than its file says.
         let machines = match role {
@@ -95,9 +107,10 @@ impl Network {
             Role::Node => 0,
         };
         let network = Arc::new(Self {
-            keys: dialer.keys.clone(),
+            keys,
             traffic: dialer.traffic.clone(),
-            runtime: dialer.runtime.clone(),
+            runtime,
+            control_runtime,
             control: regraft_controller::Link::new(Channel(lines.clone(), Ask::Leader), contacts)
                 .expecting(machines)
                 .into(),
@@ -153,7 +166,12 @@ impl Network {
     pub fn link(&self, node: &NodeName) -> Arc<Link> {
         let mut links = self.links.lock();
         let link = links.entry(node.clone());
-        link.or_insert_with(|| self.dialer.dial(node, None)).clone()
+        link.or_insert_with(|| self.dial(node)).clone()
+    }
+
+    fn dial(&self, node: &NodeName) -> Arc<Link> {
+        let way = Way(self.keys.clone(), self.runtime.clone());
+        self.dialer.dial(&way, node, None)
     }
 
     /// The same, after asking control for a node of which no address is known.
@@ -182,7 +200,7 @@ impl Network {
 
     /// A connection to `node` that nothing else shares.
     pub fn line(&self, node: &NodeName) -> Line {
-        Line(self.dialer.dial(node, None))
+        Line(self.dial(node))
     }
 
     /// What `node` answers to. Clusters may share their keys, and their nodes' names.

@@ -27,13 +27,22 @@ pub fn resolve(host: &str) -> Vec<IpAddr> {
 }
 
 /// A connection that sends small writes at once.
-pub struct TcpStream(Box<dyn Stream>);
+pub struct TcpStream(Socket);
+
+enum Socket {
+    Real(tokio::net::TcpStream),
+    Simulated(Box<dyn Stream>),
+    /// It could not be moved.
+    Lost(tokio::io::Empty),
+}
 
 impl TcpStream {
     /// Connects to a host, by its name or address, and a port.
     pub async fn connect((host, port): (String, u16)) -> io::Result<Self> {
         match simulator::current() {
-            Some(simulator) => simulator.connect(host, port).await.map(Self),
+            Some(simulator) => Ok(Self(Socket::Simulated(
+                simulator.connect(host, port).await?,
+            ))),
             None => Self::tuned(tokio::net::TcpStream::connect((host, port)).await?),
         }
     }
@@ -42,7 +51,24 @@ impl TcpStream {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         socket.set_nodelay(true)?;
-        Ok(Self(Box::new(socket)))
+        Ok(Self(Socket::Real(socket)))
+    }
+
+    /// Has the caller's runtime watch it from now on, in place of the one that has opened it.
+    pub fn move_here(&mut self) -> io::Result<()> {
+        self.0 = match std::mem::replace(&mut self.0, Socket::Lost(tokio::io::empty())) {
+            Socket::Real(it) => Socket::Real(tokio::net::TcpStream::from_std(it.into_std()?)?),
+            other => other,
+        };
+        Ok(())
+    }
+
+    fn stream(&mut self) -> Pin<&mut dyn Stream> {
+        Pin::new(match &mut self.0 {
+            Socket::Real(it) => it,
+            Socket::Simulated(it) => &mut **it,
+            Socket::Lost(it) => it,
+        })
     }
 }
 
@@ -52,7 +78,7 @@ impl AsyncRead for TcpStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, buffer)
+        self.stream().poll_read(context, buffer)
     }
 }
 
@@ -63,7 +89,7 @@ impl AsyncWrite for TcpStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        self.stream().poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -71,19 +97,23 @@ impl AsyncWrite for TcpStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+        self.stream().poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.0.is_write_vectored()
+        match &self.0 {
+            Socket::Real(it) => it.is_write_vectored(),
+            Socket::Simulated(it) => it.is_write_vectored(),
+            Socket::Lost(it) => it.is_write_vectored(),
+        }
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        self.stream().poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        self.stream().poll_shutdown(context)
     }
 }
 
@@ -127,7 +157,7 @@ impl TcpListener {
             },
             Port::Simulated(listener) => {
                 let (stream, caller) = listener.accept().await?;
-                Ok((TcpStream(stream), caller))
+                Ok((TcpStream(Socket::Simulated(stream)), caller))
             }
         }
     }

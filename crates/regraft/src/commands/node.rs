@@ -85,19 +85,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = Cluster::load(&args.cluster)?;
     let cores = std::thread::available_parallelism()?.get();
     // Two threads at least, so that decoding one large message does not keep pings from being answered.
-    let start = |name| {
+    let start = |name, threads| {
         tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(cores.clamp(2, 4))
+            .worker_threads(threads)
             .thread_name(name)
             .enable_all()
             .build()
     };
-    // Owners, stewards and workers have tasks for each circuit, and some compute. Raft, heartbeats and
-    // connections must not wait behind those.
-    let (runtime, roles) = (start("node")?, start("roles")?);
-    let outcome = runtime.block_on(serve(&args, &cluster, cores, roles.handle()));
+    // Owners, stewards and workers have tasks for each circuit, and some compute. Connections must not wait behind
+    // those, nor Raft and heartbeats behind the connections.
+    let threads = cores.clamp(2, 4);
+    let (runtime, roles) = (start("node", threads)?, start("roles", threads)?);
+    let control = start("control", 2)?;
+    let others = [roles.handle(), control.handle()].map(Clone::clone);
+    let outcome = runtime.block_on(serve(&args, &cluster, cores, others));
     // Extractors may still be waiting on their timers. The end of the process stops them.
-    std::mem::forget((runtime, roles));
+    std::mem::forget((runtime, roles, control));
     outcome
 }
 
@@ -114,7 +117,7 @@ async fn serve(
     args: &Args,
     cluster: &Cluster,
     cores: usize,
-    roles: &tokio::runtime::Handle,
+    [roles, control]: [tokio::runtime::Handle; 2],
 ) -> anyhow::Result<ExitCode> {
     let mut terminate = signal(SignalKind::terminate())?;
     let member = args.member(cluster)?;
@@ -122,7 +125,8 @@ async fn serve(
     let threads = args.threads.map_or(listed, usize::from);
     let import = Arc::new(Upgrade::new(cluster, &member.name, &args.data)?);
     let probes = (args.health_port).map(|it| SocketAddr::new(member.listen_address().ip(), it));
-    let host = Host::start_with(
+    let host = Host::start_with_control_on(
+        Some(control.clone()),
         cluster,
         &args.data,
         Startup {
@@ -147,7 +151,7 @@ async fn serve(
         args.name
     ));
 
-    tokio::spawn(idle::give_back_memory(serving.clone(), roles.clone()));
+    tokio::spawn(idle::give_back_memory(serving.clone(), [roles, control]));
 
     // A storing node flushes nothing on the way out: whatever it has acknowledged is on disk already.
     let terminated = async {

@@ -22,6 +22,8 @@ use super::{ClusterError, write_private};
 
 /// The ALPN name of this version of the wire protocol.
 pub(crate) const PROTOCOL: &[u8] = b"regraft/12";
+/// The same, on a connection that carries only control's calls.
+pub(crate) const CONTROL_PROTOCOL: &[u8] = b"regraft/12 control";
 const AUTHORITY_FILE: &str = "ca.pem";
 /// The start of 2026. No key was made before.
 const EARLIEST_TIME: Duration = Duration::from_secs(1_767_225_600);
@@ -173,7 +175,7 @@ impl Keys {
                 WebPkiClientVerifier::builder_with_provider(roots, provider).build()?,
             )
             .with_single_cert(vec![certificate.clone()], key)?;
-        server.alpn_protocols = vec![PROTOCOL.to_vec(), b"http/1.1".to_vec()];
+        server.alpn_protocols = Vec::from([PROTOCOL, CONTROL_PROTOCOL, b"http/1.1"].map(Vec::from));
         server.send_tls13_tickets = 0;
         Ok(Self {
             secret: *secret.first_chunk().expect("a hash has 32 bytes"),
@@ -181,6 +183,16 @@ impl Keys {
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
+    }
+
+    /// The same, whose connections say that they are control's.
+    pub fn for_control(&self) -> Self {
+        let mut client = ClientConfig::clone(self.connector.config());
+        client.alpn_protocols = vec![CONTROL_PROTOCOL.to_vec()];
+        Self {
+            connector: Arc::new(client).into(),
+            ..self.clone()
+        }
     }
 
     /// Shakes hands with a node.

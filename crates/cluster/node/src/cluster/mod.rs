@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use address::Address;
 pub use hosts::parse_hosts;
-pub(crate) use keys::{Keys, PROTOCOL, Role};
+pub(crate) use keys::{CONTROL_PROTOCOL, Keys, PROTOCOL, Role};
 
 /// The port of a node whose line in the hosts file names none.
 pub const DEFAULT_PORT: u16 = 7411;

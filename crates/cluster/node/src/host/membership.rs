@@ -151,7 +151,7 @@ impl Host {
     pub(super) fn take_part(&self) {
         if let (Some(network), Some(keeper)) = (self.network(), &self.0.membership.keeper) {
             keeper.teach(network);
-            self.spawn(self.clone().vote(network.clone()));
+            self.spawn_for_control(self.clone().vote(network.clone()));
             self.spawn(self.clone().stand_for_founder(network.clone()));
             self.spawn(self.clone().spend_token(network.clone()));
             self.spawn(self.clone().import_late());
@@ -159,7 +159,7 @@ impl Host {
             self.spawn(self.clone().knock(network.clone()));
             self.spawn(self.clone().follow_own_entry(network.clone()));
         }
-        self.spawn(self.clone().follow_control());
+        self.spawn_for_control(self.clone().follow_control());
     }
 
     /// For its replicas' reports, once it has joined. It has the node's ID.

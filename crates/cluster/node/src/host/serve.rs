@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use regraft_runtime::net::TcpListener;
+use regraft_runtime::task::Handle;
 use regraft_store::Wire;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
@@ -66,16 +67,34 @@ impl Host {
         data: &Path,
         startup: Startup,
     ) -> Result<Self, StartError> {
+        Self::start_with_control_on(None, cluster, data, startup)
+    }
+
+    /// The same, with control on a runtime of its own, if one is given. However much the node's other work computes or
+    /// blocks, its log, its heartbeats and its answers as the leader then wait for nothing but a core.
+    #[allow(clippy::disallowed_types, reason = "a simulation has one runtime")]
+    pub fn start_with_control_on(
+        control: Option<tokio::runtime::Handle>,
+        cluster: &Cluster,
+        data: &Path,
+        startup: Startup,
+    ) -> Result<Self, StartError> {
         let (member, at_data) = (startup.member.clone(), |e| ClusterError::at(data, e));
-        let (network, name) = (Network::new(cluster, Role::Node)?, &member.name);
+        let within_control = || control.as_ref().map(|it| it.enter());
+        let runtime = within_control().map(|_within| Handle::current());
+        let network = Network::with_control_on(runtime, cluster, Role::Node)?;
+        let name = &member.name;
         let folder = DataFolder::open(data, cluster, name).map_err(at_data)?;
         let membership = Membership::stored(startup, data, &network.keys).map_err(at_data)?;
-        let listener = listen(member.listen_address())?;
+        let listener = {
+            let _within = within_control();
+            listen(member.listen_address())?
+        };
 
         let connections = Connections::new(Some(network.clone()), network.control.clone());
         let host = Self::new(Some(member.clone()), connections, membership, Some(folder));
         let (keys, traffic) = (network.keys.clone(), network.traffic.clone());
-        host.spawn(transport::serve(
+        host.spawn_for_control(transport::serve(
             listener,
             network.full_name(name),
             keys,
@@ -111,6 +130,19 @@ impl Host {
 
     /// Runs `task` until the node stops.
     pub(super) fn spawn(&self, task: impl Future + Send + 'static) {
+        self.spawn_on(&self.0.runtime, task);
+    }
+
+    /// The same for a task that control depends on.
+    pub(super) fn spawn_for_control(&self, task: impl Future + Send + 'static) {
+        self.spawn_on(self.control_runtime().unwrap_or(&self.0.runtime), task);
+    }
+
+    fn control_runtime(&self) -> Option<&Handle> {
+        self.network()?.control_runtime.as_ref()
+    }
+
+    fn spawn_on(&self, runtime: &Handle, task: impl Future + Send + 'static) {
         let host = self.clone();
         let task = async move {
             tokio::select! {
@@ -118,7 +150,7 @@ impl Host {
                 _ = host.stopped() => {}
             }
         };
-        self.0.runtime.spawn(task);
+        runtime.spawn(task);
     }
 
     /// The links to a group's replicas, by seat.
@@ -189,6 +221,10 @@ fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {
 }
 
 impl Handler for Host {
+    fn data_runtime(&self) -> Option<&Handle> {
+        self.control_runtime().map(|_| &self.0.runtime)
+    }
+
     async fn answer(&self, body: Bytes, caller: Caller) -> Bytes {
         let call = Call::from_bytes(&body);
         drop(body);

@@ -12,6 +12,7 @@ use crate::protocol::Call;
 use crate::testing::{delete_job, found, reserved_address};
 use crate::{Cluster, Error, GroupSpec, parse_hosts};
 
+mod apart;
 mod finished;
 mod growth;
 mod holding;

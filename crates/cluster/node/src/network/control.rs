@@ -1,4 +1,5 @@
-//! Control's calls. They have connections of their own, so that none waits behind a replica's data.
+//! Control's calls. They have connections of their own, and on a node threads too, so that none waits behind a
+//! replica's data.
 
 use std::collections::VecDeque;
 use std::io;
@@ -13,7 +14,7 @@ use regraft_runtime::sync::Mutex;
 use regraft_runtime::time::Instant;
 use regraft_store::Wire;
 
-use super::Dialer;
+use super::{Dialer, Way};
 use crate::host::membership::{Ask, Told};
 use crate::protocol::{Answer, Call, Outcome};
 use crate::transport::{Arrivals, Link, LinkError};
@@ -60,6 +61,7 @@ struct OpenLine {
 /// The connections that control has lately used.
 pub(crate) struct Lines {
     dialer: Arc<Dialer>,
+    way: Way,
     /// The latest comes first.
     open: Mutex<VecDeque<OpenLine>>,
     /// This node's contact and controller, which need no connection.
@@ -67,9 +69,10 @@ pub(crate) struct Lines {
 }
 
 impl Lines {
-    pub(super) fn new(dialer: Arc<Dialer>) -> Arc<Self> {
+    pub(super) fn new(dialer: Arc<Dialer>, way: Way) -> Arc<Self> {
         Arc::new(Self {
             dialer,
+            way,
             open: Mutex::default(),
             own: Mutex::default(),
         })
@@ -82,7 +85,9 @@ impl Lines {
             Some(place) => open.remove(place)?.line,
             None => {
                 let (name, address) = split_contact(contact);
-                let link = self.dialer.dial(&name.parse().ok()?, address.parse().ok());
+                let link = self
+                    .dialer
+                    .dial(&self.way, &name.parse().ok()?, address.parse().ok());
                 link.expect_holds();
                 Arc::new(Line(link))
             }

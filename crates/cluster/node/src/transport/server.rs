@@ -10,17 +10,18 @@ use bytes::Bytes;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use regraft_runtime::net::{TcpListener, TcpStream};
 use regraft_runtime::simulator::unless_simulated;
-use regraft_runtime::task::{JoinSet, spawn};
+use regraft_runtime::task::{Handle, JoinSet, spawn};
 use regraft_runtime::time::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::server::TlsStream;
 
 use super::Traffic;
 use super::frame::{CONTROL_LANE, Frame, FrameReader, Kind};
 use super::outbox::Outbox;
-use crate::cluster::{Keys, PROTOCOL, Role};
+use crate::cluster::{CONTROL_PROTOCOL, Keys, PROTOCOL, Role};
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// The most connections of one port that have shown no key. They also get at most a quarter of the open files.
@@ -48,6 +49,10 @@ impl Caller {
 
 /// What a server does with the bytes that reach it.
 pub(crate) trait Handler: Clone + Send + Sync + 'static {
+    /// The runtime that serves all connections but control's, if that is not the one that accepts them.
+    fn data_runtime(&self) -> Option<&Handle> {
+        None
+    }
     /// Answers a call.
     fn answer(&self, body: Bytes, caller: Caller) -> impl Future<Output = Bytes> + Send;
     /// Takes a one-way message, which only a holder of the nodes' key can send. Must not block.
@@ -141,12 +146,36 @@ impl Drop for CloseOnDrop {
     }
 }
 
+struct AbortOnDrop(JoinHandle<io::Result<()>>);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 impl<H: Handler> Server<H> {
     async fn converse(self: Arc<Self>, socket: TcpStream, stranger: Stranger) -> io::Result<()> {
-        let (stream, role) = timeout(HANDSHAKE_TIMEOUT, self.keys.accept(socket)).await??;
+        let (mut stream, role) = timeout(HANDSHAKE_TIMEOUT, self.keys.accept(socket)).await??;
         drop(stranger);
+        let is_controls = stream.get_ref().1.alpn_protocol() == Some(CONTROL_PROTOCOL);
+        let Some(runtime) = self.handler.data_runtime().filter(|_| !is_controls) else {
+            return self.attend(stream, role).await;
+        };
+        let server = self.clone();
+        let mut task = AbortOnDrop(runtime.spawn(async move {
+            stream.get_mut().0.move_here()?;
+            server.attend(stream, role).await
+        }));
+        (&mut task.0).await?
+    }
+
+    async fn attend(&self, stream: TlsStream<TcpStream>, role: Role) -> io::Result<()> {
         let _open = self.traffic.opened();
-        if stream.get_ref().1.alpn_protocol() != Some(PROTOCOL) {
+        if !matches!(
+            stream.get_ref().1.alpn_protocol(),
+            Some(PROTOCOL | CONTROL_PROTOCOL)
+        ) {
             return self.handler.serve_http(stream).await;
         }
         let (source, sink) = tokio::io::split(stream);

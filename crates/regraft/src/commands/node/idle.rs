@@ -16,7 +16,7 @@ const IDLE_CORES: f64 = 0.1;
 const LOOKS: u32 = 100;
 
 /// Runs until the node stops.
-pub async fn give_back_memory(serving: Serving, roles: Handle) {
+pub async fn give_back_memory(serving: Serving, others: [Handle; 2]) {
     let (mut is_idle, mut no_huge_pages) = (false, None);
     let mut note = |is_idle: bool| {
         no_huge_pages = (no_huge_pages.take().filter(|_| is_idle))
@@ -32,7 +32,7 @@ pub async fn give_back_memory(serving: Serving, roles: Handle) {
         is_idle = has_idled(before, GAP);
         note(is_idle);
         if is_idle {
-            collect_on_all_threads(&serving, &roles).await;
+            collect_on_all_threads(&serving, &others).await;
             give_back();
         }
     }
@@ -44,12 +44,12 @@ fn has_idled(before: f64, time: Duration) -> bool {
 }
 
 /// A thread's freed blocks keep their pages until that very thread looks.
-async fn collect_on_all_threads(serving: &Serving, roles: &Handle) {
+async fn collect_on_all_threads(serving: &Serving, others: &[Handle]) {
     const HOLD: Duration = Duration::from_millis(3);
 
     serving.on_each_thread(collect);
     rayon::spawn_broadcast(|_| collect());
-    for runtime in [&Handle::current(), roles] {
+    for runtime in others.iter().chain([&Handle::current()]) {
         for _ in 0..runtime.metrics().num_workers() {
             // Each holds its thread for a moment, so that the next must take another.
             runtime.spawn(async {
