@@ -33,6 +33,9 @@ const SMALL_BYTES: usize = 64 << 10;
 /// Any other small save also waits so many times as long as its group's last one took. A replica that
 /// is cut off from its peers stands out by that, and one of an overloaded group does not.
 const HEDGE_FACTOR: u32 = 8;
+/// A worker's save goes to a second replica no sooner than after so many times as long as its last one took, unless the
+/// first is down.
+const QUIET_FACTOR: u32 = 2;
 /// A node that lags so much although it holds saves back has other trouble than those. The next try goes elsewhere.
 const HOPELESS_LAG: Duration = Duration::from_secs(1);
 const MAX_FAVOURITES: usize = 4096;
@@ -64,6 +67,10 @@ impl Pending {
 
     fn is_save(&self) -> bool {
         matches!(self.call, Call::Store(_, Request::Save(_)))
+    }
+
+    fn is_search(&self) -> bool {
+        matches!(&self.call, Call::Store(_, Request::Save(it)) if it.records.iter().all(Record::is_search))
     }
 
     fn is_small(&self) -> bool {
@@ -223,6 +230,10 @@ impl Client {
             }
         };
         let falls_quiet = async {
+            // A node that is busy with saves is late with pings too, and any other would pass this one on to it.
+            if pending.is_search() {
+                sleep(QUIET_FACTOR * self.save_time()).await;
+            }
             match (self.shared.network.as_ref()).filter(|_| self.local(node).is_none()) {
                 Some(network) => network.link(node).reaches(Health::Quiet).await,
                 None => std::future::pending().await,

@@ -282,3 +282,38 @@ fn two_replicas_with_a_firewall_between_them_do_not_keep_deposing_each_other() {
         });
     }
 }
+
+#[test]
+fn a_slow_save_is_not_sent_to_a_second_replica_because_the_first_is_late_with_a_ping() {
+    run(1, 5, async |script| {
+        let group = Pairs::found(&script, 0).await?;
+        let slow = |it: &mut Hardware| it.time_a_byte = 4 * TIME_A_BYTE;
+        (script.order_all(move |world, _, it| world.change_hardware(it, slow))).await;
+        let proposed = async || {
+            sleep(seconds(5.0)).await;
+            let mut most = 0;
+            for node in &group.spec.replicas {
+                let groups = script.client.status(node).await?.groups;
+                most = groups
+                    .iter()
+                    .fold(most, |most, it| it.stats.proposed.max(most));
+            }
+            anyhow::Ok(most)
+        };
+        for _ in 0..8 {
+            script.client.save(&group.spec, group.batch()).await?;
+        }
+        let (before, usual) = (proposed().await?, script.client.save_time());
+        assert!(usual >= seconds(0.3), "{usual:?}");
+
+        let nodes = Vec::from_iter(0..script.nodes);
+        script.set_paused(&nodes, true);
+        let resume = async {
+            sleep(seconds(0.55)).await;
+            script.set_paused(&nodes, false);
+        };
+        tokio::join!(script.client.save(&group.spec, group.batch()), resume).0?;
+        assert_eq!(proposed().await? - before, DIFFS_A_BATCH as u64);
+        Ok(())
+    });
+}
