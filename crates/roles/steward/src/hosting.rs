@@ -17,12 +17,14 @@ use regraft_runtime::cpu;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::Handle;
 use regraft_runtime::thread::Pool;
+use regraft_runtime::time::Instant;
 use regraft_store::protocol::Vector;
 use regraft_store::{GroupId, Wire};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use self::host::{Input, Notices, Resources, StewardHost};
 use self::roll_call::is_cut_off;
+use crate::line::Line;
 
 /// Requests beyond this many wait in their connections.
 const MAX_QUEUED_ASKS: usize = 4_096;
@@ -60,6 +62,7 @@ impl Stewards {
         Ok(Self {
             runtime: Handle::current(),
             resources: Arc::new(Resources {
+                line: (client.has_cluster()).then(|| (Line::new(cores), Instant::now())),
                 client,
                 threads: threads.context("cannot start the extractors' threads")?,
                 takeovers: AtomicU64::new(0),

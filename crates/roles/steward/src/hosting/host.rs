@@ -23,6 +23,7 @@ use tokio::time::sleep;
 
 use super::probe::probe;
 use super::roll_call::{is_cut_off, roll_call};
+use crate::line::Line;
 use crate::steward::{EXTRACTOR_BYTES_A_GATE, Finding, Lender, Reply, Steward, Succession, Ticket};
 
 const MAX_INPUTS_A_TURN: usize = 1_024;
@@ -50,6 +51,8 @@ pub(super) struct Resources {
     pub takeovers: AtomicU64,
     /// Turns at building large graphs that were taken over. A dead node leaves many at once.
     pub rebuilding: Semaphore,
+    /// With the start of its clock. `None` in a run with no cluster, which has no other node to keep up with.
+    pub line: Option<(Line, Instant)>,
 }
 
 /// Dropping it sends the caller elsewhere.
@@ -440,6 +443,11 @@ impl StewardHost {
     fn serve(&mut self) -> Result<(), Error> {
         let _span = tracing::info_span!("steward", group = %self.group.id()).entered();
         (self.steward).note_reach(is_cut_off(&self.resources.client, &self.group));
+        if let Some((line, epoch)) = &self.resources.line {
+            let ms = |at: Instant| at.duration_since(*epoch).as_millis() as u64;
+            line.note_lag(self.resources.client.lag().get(), ms(Instant::now()));
+            self.steward.stand_in(line, ms(self.epoch));
+        }
         let status = self.group.status();
         let is_large = status.input_cost.is_some_and(|it| it.gates >= EAGER_GATES);
         let wanted = (self.read.is_none() && is_large && status.stats.saved == 0)

@@ -4,18 +4,18 @@
 //! would hold up selections and time saves out, so batches wait with their workers, and an admission
 //! window lets through about what the store has taken in the last second. The length of that queue
 //! is the one signal of overload: see [`Quote::backlog_ms`](regraft_job::protocol::Quote::backlog_ms).
+//! The circuits of a node that lags also share a [line](crate::line).
 
 use std::collections::BTreeMap;
 
 use regraft_diff::DiffId;
 use regraft_job::protocol::Shipment;
 
-use super::Ticket;
+use super::{Steward, Ticket};
+use crate::line::{Line, Load, Share, WINDOW_MS};
 
 /// The load that may always be under way: about a second's on a slow machine.
 const LEAST_WINDOW: f64 = 2.4e6;
-/// Beyond that, the window is about what has arrived in this time.
-const WINDOW_MS: f64 = 1_000.0;
 /// A batch that has not arrived by then is taken to be lost with its worker.
 const LOST_MS: u64 = 6_000;
 /// Cheap gains go first: a batch lets those pass that come a millisecond later for each step that
@@ -52,6 +52,15 @@ pub(super) struct Flow {
     allowance: Allowance,
     /// Until when some worker is kept from long proofs, so that more allowance would be used.
     wanted_until_ms: u64,
+    /// `None` in a run with no cluster.
+    pub share: Option<Share>,
+}
+
+impl Steward {
+    /// Has its batches wait in its node's `line`, by whose clock its own began at `epoch_ms`.
+    pub(crate) fn stand_in(&mut self, line: &Line, epoch_ms: u64) {
+        self.flow.share.get_or_insert_with(|| line.share(epoch_ms));
+    }
 }
 
 impl Flow {
@@ -60,6 +69,7 @@ impl Flow {
         let yielding_ms = ((1e3 / shipment.density.max(0.0)) as u64).min(MOST_YIELDING_MS);
         let turn_ms = (now_ms + yielding_ms) as i64 - shipment.waited_ms.min(1 << 32) as i64;
         self.queue.insert((turn_ms, ticket), (shipment, until_ms));
+        self.post(0.0);
     }
 
     /// The next batch that is admitted, or else one whose wait is over.
@@ -67,6 +77,7 @@ impl Flow {
         if self.has_room() {
             let ((_, ticket), (shipment, _)) = self.queue.pop_first()?;
             self.under_way.push((shipment, now_ms + LOST_MS));
+            self.post(0.0);
             return Some((ticket, true));
         }
         let mut over = (self.queue).extract_if(.., |_, (_, until_ms)| *until_ms <= now_ms);
@@ -84,7 +95,7 @@ impl Flow {
         let all = load(self.queue.values()) + load(self.under_way.iter());
         match self.queue.is_empty() || self.has_room() {
             true => 0,
-            false => (WINDOW_MS * all / self.window()) as u64,
+            false => ((WINDOW_MS * all / self.window()) as u64).max(self.node_backlog_ms()),
         }
     }
 
@@ -112,13 +123,35 @@ impl Flow {
         self.allowance.0 =
             Allowance::LEAST.max(self.allowance.0 * factor.powf(passed_ms.min(1_000) as f64 / 1e3));
         self.arrived *= (-(passed_ms as f64) / WINDOW_MS).exp();
+        let mut arrived = 0.0;
         self.under_way.retain(|&(shipment, until_ms)| {
             let is_in = has_arrived(shipment.last);
             if is_in {
-                self.arrived += f64::from(shipment.load);
+                arrived += f64::from(shipment.load);
             }
             !is_in && now_ms < until_ms
         });
+        self.arrived += arrived;
+        self.post(arrived);
+    }
+
+    fn post(&self, arrived: f64) {
+        let load = |turn_ms, &(shipment, until_ms): &(Shipment, u64)| Load {
+            load: shipment.load,
+            turn_ms,
+            until_ms,
+        };
+        let queued = (self.queue.iter()).map(|(&(turn_ms, _), it)| load(Some(turn_ms), it));
+        let under_way = self.under_way.iter().map(|it| load(None, it));
+        if let Some(share) = &self.share {
+            share.post(under_way.chain(queued), arrived);
+        }
+    }
+
+    /// What the first that waits has before it in the node's line.
+    fn node_backlog_ms(&self) -> u64 {
+        let first = self.share.as_ref().zip(self.queue.keys().next());
+        first.map_or(0, |(share, &(turn_ms, _))| share.backlog_ms(turn_ms))
     }
 
     fn window(&self) -> f64 {
@@ -126,7 +159,7 @@ impl Flow {
     }
 
     fn has_room(&self) -> bool {
-        load(self.under_way.iter()) < self.window()
+        load(self.under_way.iter()) < self.window() && self.node_backlog_ms() == 0
     }
 }
 
@@ -181,6 +214,68 @@ mod tests {
             assert!(arrived * batch_ms > 54_000, "{arrived} at {batch_ms} ms");
             assert!(longest_ms <= 2_500, "{longest_ms} ms at {batch_ms} ms");
         }
+    }
+
+    /// Thirty circuits on a node of two cores, each with three workers that never run out and that ask again after each
+    /// turn. The store takes `latency_ms`, and then one batch in `batch_ms`. Its lag is the time that its queue will take.
+    /// Returns each circuit's batches that arrive in a minute, and the longest that one took in the second half.
+    fn crowd(latency_ms: u64, batch_ms: u64) -> (Vec<u64>, u64) {
+        const TURN_MS: u64 = 200;
+        let (line, mut store, mut longest_ms) = (Line::new(2), VecDeque::new(), 0);
+        let flow = |_| Flow {
+            share: Some(line.share(0)),
+            ..Flow::default()
+        };
+        let (mut flows, mut counts) = (Vec::from_iter((0..30).map(flow)), vec![0; 30]);
+        // Each with its circuit, and since when it waits.
+        let mut batches = Vec::from_iter((0..90).map(|it| (it % 30, 0)));
+        let mut asking = Vec::from_iter(0..90);
+        for now_ms in (0..60_000).step_by(batch_ms as usize) {
+            let is_there = |&&(_, sent_ms): &&(u64, u64)| sent_ms + latency_ms <= now_ms;
+            let lag_ms = store.iter().filter(is_there).count() as u64 * batch_ms;
+            line.note_lag(std::time::Duration::from_millis(lag_ms), now_ms);
+            let done = store.pop_front_if(|&mut (_, sent_ms)| sent_ms + latency_ms <= now_ms);
+            if let Some((number, sent_ms)) = done {
+                let circuit = batches[number as usize].0;
+                counts[circuit] += 1;
+                longest_ms = longest_ms.max((now_ms - sent_ms) * u64::from(sent_ms > 30_000));
+                asking.push(batches.len() as u64);
+                batches.push((circuit, now_ms));
+            }
+            for number in asking.drain(..) {
+                let (circuit, since_ms) = batches[number as usize];
+                let shipment = Shipment {
+                    waited_ms: now_ms - since_ms,
+                    ..shipment(number)
+                };
+                flows[circuit].offer(number, shipment, now_ms, now_ms + TURN_MS);
+            }
+            for flow in &mut flows {
+                let has_arrived = |diff| done.is_some_and(|(it, _)| shipment(it).last == diff);
+                flow.settle(has_arrived, now_ms);
+                while let Some((number, is_admitted)) = flow.next(now_ms) {
+                    match is_admitted {
+                        true => store.push_back((number, now_ms)),
+                        false => asking.push(number),
+                    }
+                }
+            }
+        }
+        (counts, longest_ms)
+    }
+
+    #[test]
+    fn the_circuits_of_a_node_that_lags_keep_its_store_busy_with_a_short_backlog_and_take_turns() {
+        let (counts, longest_ms) = crowd(10, 100);
+        assert!(longest_ms <= 1_500, "{longest_ms} ms");
+        assert!(counts.iter().sum::<u64>() >= 590, "{counts:?}");
+        assert!(counts.iter().all(|it| (17..=23).contains(it)), "{counts:?}");
+    }
+
+    #[test]
+    fn a_node_with_cores_to_spare_holds_nothing_back_however_long_its_saves_take() {
+        let (counts, _) = crowd(3_000, 1);
+        assert!(counts.iter().all(|&it| it >= 3 * 19), "{counts:?}");
     }
 
     #[test]

@@ -14,11 +14,14 @@ use regraft_job::protocol::LeaseAsk;
 
 use super::news::{Lender, old_diffs};
 use super::{IDLE_MS, LOOK_MS, Steward};
+use crate::line::ReviewTurn;
 
 /// How long a circuit has had no diff and no worker before a review begins.
 pub(super) const QUIET_MS: u64 = 1_000;
 /// How often a review that a job's end waits for looks whether the last selection is saved.
 const HURRY_MS: u64 = 5;
+/// How often a long one looks whether its node has a turn for it.
+const IN_LINE_MS: u64 = 50;
 /// The most diffs that are weighed in one turn.
 const DIFFS_A_TURN: u32 = 4_096;
 /// They are read so many at a time, and no more once they have so many gates.
@@ -107,6 +110,8 @@ pub(super) struct Review {
     pub extractor: Extractor,
     /// Those of the diffs that have been read, by number.
     ids: Vec<DiffId>,
+    /// Its node's, until it has read so many diffs.
+    turn: Option<(ReviewTurn, u32)>,
 }
 
 impl Review {
@@ -118,6 +123,7 @@ impl Review {
                 .within(it.depth)
                 .with_shelf(),
             ids: Vec::new(),
+            turn: None,
         }))
     }
 
@@ -141,6 +147,7 @@ impl Review {
         self.ids.extend(diffs.iter().map(|placed| placed.id));
         let read_again = reading(lender, |archive| self.extractor.offer_from(diffs, archive))?;
         tracing::trace!(read = end, saved, read_again, "a review goes on");
+        self.turn.take_if(|(_, until)| *until <= end);
         Ok(end == saved)
     }
 
@@ -236,6 +243,13 @@ impl Steward {
         if !is_due && !(goes_on && (is_early || is_kept)) {
             return Ok(());
         }
+        let is_new_and_long = goes_on && review.is_none() && self.read_diffs > DIFFS_A_TURN;
+        let turn =
+            (self.flow.share.as_ref().filter(|_| is_new_and_long)).map(|it| it.review_turn());
+        if let Some(None) = turn {
+            self.review_due_ms = Some(now_ms + IN_LINE_MS);
+            return Ok(());
+        }
         let gates = extraction.root_gates as u64;
         let all_bytes = BYTES.0 * gates + BYTES.1 * u64::from(self.read_diffs);
         let bytes = (review.as_ref()).map_or(all_bytes, |it| it.turn_bytes(self.read_diffs));
@@ -267,6 +281,9 @@ impl Steward {
         let Some(mut review) = review else {
             return Ok(());
         };
+        if let Some(turn) = turn.flatten() {
+            review.turn = Some((turn, self.read_diffs));
+        }
         if !review.advance(lender, self.read_diffs)? {
             self.stay_awake(now_ms);
             (self.review, self.review_due_ms) = (Some(review), Some(now_ms));

@@ -13,6 +13,7 @@ mod cycles;
 mod families;
 mod readers;
 mod rotations;
+mod turns;
 
 const RULES: &str = "\
 cx 0 1; cx 0 2 -> cx 0 2; cx 0 1
