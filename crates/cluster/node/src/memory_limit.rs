@@ -38,6 +38,13 @@ pub fn resident_bytes(sharers: u64) -> Option<u64> {
     Some((machine / sharers).min(group.unwrap_or(u64::MAX)))
 }
 
+/// What the machine could still give to any process.
+pub(crate) fn available_bytes() -> Option<u64> {
+    let mut system = unless_simulated(|| System::new().ok())?;
+    system.refresh_memory();
+    (system.total_memory() > 0).then(|| system.available_memory())
+}
+
 fn group_bytes(system: &mut System, sharers: u64) -> Option<u64> {
     let pid = sysinfo::get_current_pid().ok()?;
     let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();

@@ -10,8 +10,6 @@ pub(crate) const INPUT_BYTES_A_GATE: u64 = 48;
 pub(crate) const GRAPH_BYTES_A_GATE: u64 = 40;
 /// Less than this is taken without asking. A history that grows asks for this much at a time.
 pub(crate) const STEP_BYTES: u64 = 1 << 20;
-/// One cache takes at most one part in this many of what is free, since a node has several for each replica.
-const CACHE_PART: u64 = 32;
 
 /// Keeps memory from others until it is dropped, by when that should be in use.
 pub type Reservation = Box<dyn Send>;
@@ -21,8 +19,8 @@ pub trait Memory: Debug + Send + Sync {
     /// Sets `bytes` aside, if they fit.
     fn reserve(&self, bytes: u64) -> Option<Reservation>;
 
-    /// What is free for caches to grow into.
-    fn free_bytes(&self) -> u64 {
+    /// What one cache may hold. Each replica has several.
+    fn cache_bytes(&self) -> u64 {
         u64::MAX
     }
 }
@@ -60,7 +58,7 @@ impl Allowance {
 
     /// Whether a cache may have so many `bytes`.
     pub(crate) fn may_cache(&self, bytes: u64) -> bool {
-        let has_room = |memory: &Arc<dyn Memory>| bytes <= memory.free_bytes() / CACHE_PART;
+        let has_room = |memory: &Arc<dyn Memory>| bytes <= memory.cache_bytes();
         bytes <= STEP_BYTES || self.0.as_ref().is_none_or(has_room)
     }
 

@@ -32,8 +32,8 @@ impl Memory for Host {
         self.set_aside(bytes)
     }
 
-    fn free_bytes(&self) -> u64 {
-        self.0.room.free_bytes()
+    fn cache_bytes(&self) -> u64 {
+        self.0.room.cache_bytes()
     }
 }
 

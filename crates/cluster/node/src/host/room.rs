@@ -35,6 +35,11 @@ const BYTES_A_GROUP: u64 = 48 << 10;
 const SLACK_PART: u64 = 4;
 /// A node's replicas never take the last part in this many of its ceiling.
 const SAFETY_PART: u64 = 16;
+/// One cache takes at most one part in this many of what is free,
+const CACHE_PART: u64 = 32;
+/// and one in this many for each replica that is awake. Two of a replica's caches grow with its search, so together they
+/// take a quarter.
+const CACHE_PARTS_A_REPLICA: u64 = 8;
 /// Search gets one part in this many of what is free while replicas may still take it, which after a
 /// start is for so long at most.
 const FILLING_PART: u64 = 8;
@@ -85,6 +90,8 @@ pub(super) struct Room {
     usable: u64,
     /// About what the replicas take that are awake.
     awake: AtomicU64,
+    /// How many they are.
+    awake_count: AtomicU64,
     resident: Mutex<Option<(u64, Instant)>>,
     /// What is about to be taken, and may not be resident yet.
     reserved: AtomicU64,
@@ -103,6 +110,7 @@ impl Room {
             ceiling,
             usable: ceiling.saturating_sub(BASE_BYTES).max(ceiling / 16),
             awake: AtomicU64::new(0),
+            awake_count: AtomicU64::new(0),
             resident: Mutex::default(),
             reserved: AtomicU64::new(0),
             filling: Mutex::default(),
@@ -128,6 +136,19 @@ impl Room {
         self.brim().saturating_sub(self.resident())
     }
 
+    /// What one of a replica's caches may hold.
+    pub fn cache_bytes(&self) -> u64 {
+        self.free_bytes() / CACHE_PART.max(CACHE_PARTS_A_REPLICA * self.awake_count.load(Relaxed))
+    }
+
+    /// How much may be resident once replicas have taken all that they can. The system has needs of its own, which grow
+    /// with a node's files and connections. So a node that is short of memory also goes by what is `available`.
+    fn most_bytes(&self, resident: u64, available: impl FnOnce() -> Option<u64>) -> u64 {
+        let available = (resident > self.brim()).then(available).flatten();
+        let ceiling = available.map_or(self.ceiling, |it| self.ceiling.min(resident + it));
+        ceiling.saturating_sub(self.ceiling / SAFETY_PART)
+    }
+
     fn resident(&self) -> u64 {
         let mut resident = self.resident.lock();
         resident.take_if(|(_, at)| at.elapsed() >= MEASUREMENT_LIFE);
@@ -143,6 +164,8 @@ impl Room {
     /// Notes that a replica which took so many bytes `before` takes so many `now`.
     pub fn count_awake(&self, before: u64, now: u64) {
         self.awake.fetch_add(now.wrapping_sub(before), Relaxed);
+        let more = u64::from(now > 0).wrapping_sub(u64::from(before > 0));
+        self.awake_count.fetch_add(more, Relaxed);
     }
 }
 
@@ -172,7 +195,8 @@ impl Host {
         if self.0.data.is_none() {
             return Some(Box::new(()));
         }
-        let (resident, most) = (room.resident(), room.ceiling - room.ceiling / SAFETY_PART);
+        let resident = room.resident();
+        let most = room.most_bytes(resident, memory_limit::available_bytes);
         let add = |all: u64| Some(all + bytes).filter(|all| resident + all <= most);
         if room.reserved.fetch_update(Relaxed, Relaxed, add).is_ok() {
             return Some(Box::new(SetAside(self.clone(), bytes)));
@@ -246,6 +270,29 @@ impl Host {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_caches_of_any_number_of_replicas_leave_most_of_what_is_free() {
+        let room = Room::new(8 << 30);
+        room.pretend(false);
+        assert!(room.cache_bytes() >= 64 << 20);
+        (0..150).for_each(|_| room.count_awake(0, 1 << 20));
+        assert!(2 * 150 * room.cache_bytes() <= room.free_bytes() / 4);
+        (0..150).for_each(|_| room.count_awake(1 << 20, 0));
+        assert!(room.cache_bytes() >= 64 << 20);
+    }
+
+    #[test]
+    fn a_node_that_fills_its_machine_leaves_the_system_what_that_has_taken() {
+        let room = Room::new(8_000 << 20);
+        let most_mib = |resident: u64, available: u64| {
+            room.most_bytes(resident << 20, || Some(available << 20)) >> 20
+        };
+        assert_eq!(most_mib(6_600, 600), 6_700);
+        assert_eq!(most_mib(6_600, 50_000), 7_500);
+        // Other programs and caches may give way to one that is small.
+        assert_eq!(most_mib(1_000, 100), 7_500);
+    }
 
     #[test]
     fn a_machine_of_four_gib_has_room_for_a_quarter_of_the_night_or_for_30_000_tiny_circuits() {

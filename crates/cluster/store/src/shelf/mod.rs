@@ -183,15 +183,15 @@ mod tests {
     }
 
     #[derive(Debug)]
-    struct Free(u64);
+    pub(super) struct Free(pub u64);
 
     impl Memory for Free {
         fn reserve(&self, _: u64) -> Option<Reservation> {
             None
         }
 
-        fn free_bytes(&self) -> u64 {
-            self.0
+        fn cache_bytes(&self) -> u64 {
+            self.0 / 32
         }
     }
 

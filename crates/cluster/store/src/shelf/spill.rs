@@ -136,8 +136,8 @@ fn damaged() -> io::Error {
 
 /// Keeps some of the frames that were read back from one [`Spill`].
 pub struct Reread {
-    /// Empty until the first read.
-    slots: Mutex<Vec<Option<Kept>>>,
+    /// Empty until the first read. With the bytes of all that are kept.
+    slots: Mutex<(Vec<Option<Kept>>, usize)>,
     capacity: usize,
 }
 
@@ -156,15 +156,22 @@ impl Reread {
 
     /// The frame that fills `span`, and has `place` frames before it.
     pub fn get(&self, spill: &Spill, place: usize, span: Range<u64>) -> io::Result<Arc<Frame>> {
-        let mut slots = self.slots.lock().expect("no holder panics");
+        let (slots, bytes) = &mut *self.slots.lock().expect("no holder panics");
         slots.resize(self.capacity, None);
-        let slot = &mut slots[place % self.capacity];
-        if let Some((_, frame)) = slot.as_ref().filter(|kept| kept.0 == place) {
+        let at = place % self.capacity;
+        if let Some((_, frame)) = slots[at].as_ref().filter(|kept| kept.0 == place) {
             return Ok(frame.clone());
         }
         let frame = Arc::new(spill.read(span)?);
         if frame.payload().len() <= Self::MAX_FRAME_BYTES {
-            *slot = Some((place, frame.clone()));
+            // A scan would else bring back all that was spilled for want of memory.
+            if !spill.scratch.memory().may_cache(*bytes as u64) {
+                slots.fill(None);
+                *bytes = 0;
+            }
+            let old = slots[at].replace((place, frame.clone()));
+            *bytes += frame.payload().len();
+            *bytes -= old.map_or(0, |(_, old)| old.payload().len());
         }
         Ok(frame)
     }
@@ -173,5 +180,29 @@ impl Reread {
 impl Drop for Spill {
     fn drop(&mut self) {
         self.scratch.0.1.fetch_sub(self.written, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::shelf::tests::Free;
+
+    #[test]
+    fn a_scan_keeps_little_of_what_it_reads_on_a_node_that_has_little_memory_free() {
+        for (free_mib, kept_counts) in [(4_096, 500..501), (0, 1..54)] {
+            let memory = Allowance(Some(Arc::new(Free(free_mib << 20))));
+            let mut spill = Spill::new(Scratch::new(Box::new(MemoryDisk), memory), None);
+            let reread = Reread::new(1_024);
+            let mut pass = |place| {
+                let start = spill.size();
+                spill.push(&[7; 20_000]).unwrap();
+                reread.get(&spill, place, start..spill.size()).unwrap()
+            };
+            let frames = Vec::from_iter((0..500).map(&mut pass));
+            let kept = frames.iter().filter(|it| Arc::strong_count(it) > 1);
+            assert!(kept_counts.contains(&kept.count()), "{free_mib}");
+        }
     }
 }
