@@ -423,6 +423,8 @@ enum Step<'a> {
     Start(&'a str),
     /// Of a node whose replica answers and cannot save, though enough others answer.
     MendLinks(&'a str),
+    /// For a group with such a replica, if some of its nodes lag. That is cause enough, and hides any other.
+    Relieve,
 }
 
 fn machines<'a>(seats: impl IntoIterator<Item = &'a Seated>) -> usize {
@@ -447,7 +449,9 @@ fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
         let cut_off = seats
             .iter()
             .filter(|it| serving(it).is_some_and(|it| it.cannot_save));
-        let cut_off = Vec::from_iter(cut_off.map(|it| Step::MendLinks(&it.name)));
+        let is_overloaded =
+            (seats.iter()).any(|it| super::overload::is_overloaded(survey, &it.name));
+        let cut_off = unblocking(cut_off.map(|it| it.name.as_str()), is_overloaded);
         let mut repairs = spreading(survey, group);
         if repairs.is_empty() && !is_stuck {
             repairs = cut_off;
@@ -461,6 +465,14 @@ fn steps(survey: &Survey) -> impl Iterator<Item = Advice> {
     harms
         .into_iter()
         .map(|(step, (count, is_stuck))| line(step, &groups(count), is_stuck))
+}
+
+/// The steps for a group whose replicas on the `stuck` nodes answer, and cannot save.
+fn unblocking<'a>(stuck: impl Iterator<Item = &'a str>, is_overloaded: bool) -> Vec<Step<'a>> {
+    match is_overloaded {
+        true => stuck.take(1).map(|_| Step::Relieve).collect(),
+        false => stuck.map(Step::MendLinks).collect(),
+    }
 }
 
 /// The steps that let `group` save, if it is on too few machines for that.
@@ -493,11 +505,31 @@ fn line(step: Step, victims: &str, is_stuck: bool) -> Advice {
         Step::MendLinks(name) => pressing(format!(
             "mend the links between {name} and its peers: saves wait in {victims}"
         )),
+        Step::Relieve => pressing(format!(
+            "relieve the overloaded nodes: saves wait in {victims}"
+        )),
         Step::Start(name) if is_stuck => pressing(format!(
             "start or replace {name}: without it saves wait in {victims}"
         )),
         Step::Start(name) => remark(format!(
             "start or replace {name}: without it reads are stale in {victims}"
         )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saves_that_wait_on_overloaded_nodes_are_not_blamed_on_the_links() {
+        let texts = |stuck: &[&'static str], is_overloaded| {
+            let steps = unblocking(stuck.iter().copied(), is_overloaded).into_iter();
+            Vec::from_iter(steps.map(|it| line(it, "1 group", true).text))
+        };
+        let relieve = "relieve the overloaded nodes: saves wait in 1 group";
+        assert_eq!(texts(&["a", "b"], true), [relieve]);
+        assert!(texts(&[], true).is_empty());
+        assert!(texts(&["a"], false)[0].starts_with("mend the links between a and"));
     }
 }

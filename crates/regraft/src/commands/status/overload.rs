@@ -4,6 +4,7 @@ use regraft_job::protocol::LAG_READING;
 use regraft_node::NodeStatus;
 
 use super::advice::{Advice, remark};
+use super::samples::Samples;
 use super::survey::Survey;
 
 /// A node is overloaded if both of its samples show so much lag.
@@ -15,12 +16,20 @@ fn lag_seconds(status: &NodeStatus) -> f64 {
     reading.map_or(0.0, |it| it.value)
 }
 
+fn lag_of(samples: &Samples) -> f64 {
+    lag_seconds(&samples.before).min(lag_seconds(&samples.after))
+}
+
+/// Whether the node `name` answers, and is one that [`advice`] is about.
+pub fn is_overloaded(survey: &Survey, name: &str) -> bool {
+    (survey.samples(name)).is_some_and(|it| lag_of(it) >= OVERLOAD_SECONDS)
+}
+
 pub fn advice(survey: &Survey) -> Option<Advice> {
-    let lags = survey.nodes.iter().filter_map(|node| {
-        let samples = node.samples.as_ref().ok()?;
-        let seconds = lag_seconds(&samples.before).min(lag_seconds(&samples.after));
-        Some((node.name.as_str(), seconds))
-    });
+    let lags = survey
+        .nodes
+        .iter()
+        .filter_map(|node| Some((node.name.as_str(), lag_of(node.samples.as_ref().ok()?))));
     words(lags.collect()).map(remark)
 }
 
