@@ -215,7 +215,9 @@ impl Replica {
     }
 
     pub(super) fn promise(&mut self, token: Token, promise: Promise) {
-        let (records, due_ms) = (self.history.mark.records, self.now_ms + self.limits.wait_ms);
+        // A writer that is refused sends all of its batch to another replica, which only adds to an overload.
+        let due_ms = self.now_ms + self.limits.wait_ms + self.leeway_ms;
+        let records = self.history.mark.records;
         self.saving.waiters.push_back(Waiter {
             token,
             promise,

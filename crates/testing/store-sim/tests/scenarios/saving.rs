@@ -69,6 +69,21 @@ fn three_replicas_save_and_two_neither_save_nor_show() {
 }
 
 #[test]
+fn a_replica_whose_node_lags_waits_longer_for_its_peers_before_it_refuses_a_save() {
+    let load = load();
+    let (mut group, mut writer) = (five(&load), load.writer(0));
+    group.cut_off = vec![2, 3, 4];
+    group.replica(0).note_lag(500);
+    let token = group.send(0, Request::Save(writer.batch(5)));
+    group.wait(Limits::default().wait_ms + 1_000);
+    assert!(group.reply(token).is_none());
+    group.cut_off.clear();
+    group.replica(0).nudge(Seat(2));
+    group.wait(500);
+    assert!(matches!(group.reply(token), Some(Response::Saved(_))));
+}
+
+#[test]
 fn smaller_groups_save_at_three_or_at_all_that_they_have() {
     let load = load();
     for (size, needed) in [(1, 1), (2, 2), (3, 3), (4, 3)] {
