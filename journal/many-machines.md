@@ -35,7 +35,7 @@ All are of `93f53af0`.
 | Left; all final and valid, none `incomplete` | 70,206,568 | 7,367,919 | 8,640,334 |
 | All final after; the deadline | 294 s; 300 s | 155 s; 150 s | 212 s; 120 s |
 | Late | None | 1, and 3 of all 3,000 | **All 300** |
-| The limit; the time over that | 220 s; 1.3 | 97 s; 1.6 | 76 s; 2.8 |
+| The limit; the time over that | 220 s; 1.3 | 98 s; 1.6 | 76 s; 2.8 |
 | Saved gain that was redone or undone | 0.6% | 0.3% | 20.7% |
 | `submit`; `fetch`; `verify` | 18; 175; 203 s | 9; 12; 9 s | 34; 15; 12 s |
 | The largest node's memory | 2.4 GiB | 2.4 GiB | **Two were killed at 7.3 GiB** |
