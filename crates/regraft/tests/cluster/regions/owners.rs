@@ -262,13 +262,20 @@ fn a_successor_keeps_the_layout_of_the_first_owner() {
         succeed(regraft().arg("verify").arg(&input).args(files).args(terms));
         report
     };
-    let count = job.improves_on(i64::MAX);
+    // On a line it may never get below the count of its unrouted input, so gain counts from its placing.
+    let (mut placed, mut count) = (None, None);
+    eventually("the placed circuit gains", || {
+        let detail = job.status()["details"][0].take();
+        count = detail["two_qubit"].as_i64();
+        placed = placed.or(count.filter(|&it| detail["two_qubit_before"] != it));
+        count.zip(placed).is_some_and(|(now, first)| now < first)
+    });
     let early = fetch("early");
     cluster.destroy(&next_owner(&job, ""));
     assert!(job.run("stop").status.success() && job.run("wait").status.success());
     let late = fetch("late");
     assert!(late["layout"].is_object() && late["layout"] == early["layout"]);
-    assert!(late["stale"] == false && late["after"]["two_qubit"].as_i64() <= Some(count));
+    assert!(late["stale"] == false && late["after"]["two_qubit"].as_i64() <= count);
 }
 
 #[test]
