@@ -63,6 +63,6 @@ Five storing nodes share one core with some busy loops, three workers have a cor
 ## What stands in the way
 
 - **With 56 busy loops the job is 17 s late, and gains less than before.** Five nodes then have under a tenth of a core together. The kernel shares a core by threads, so a node that runs fewer of them probably gets less of it against other programs. That was not measured. The search ends earlier by the lag only up to a part of the job's time.
-- **The 1,500 circuits are still 5 s late.** The last 1,424 ended in 5.5 s, and the first of those only at about the deadline. The owners' plan allows 10 ms for each result on a whole core for each node, but five nodes had two cores, and shared those with other work. A node has no lag until the closing begins, so the lag gives no warning. The plan would need the share of a core that the node really gets.
+- **The 1,500 circuits are still 5 s late.** The last 1,424 ended in 5.5 s, and the first of those only at about the deadline. The owners' plan allows 10 ms for each result on a whole core for each node, but five nodes had two cores, and shared those with other work. A node has no lag until the closing begins, so the lag gives no warning. The plan would need the share of a core that the node really gets. [It now measures that](fixed-cost-of-a-circuit.md), and the job ends on time.
 - **An owner is not moved by the lag.** It still leaves a node only if that has all but stopped.
 - Nothing here was measured on many machines.
