@@ -237,6 +237,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [The service against its aims](service-aims.md)
 - [Absent is not lost](absent-is-not-lost.md)
 - [What is shown is recorded first](shown-results-are-recorded.md)
+- [When `fetch` knows all that was shown](all-that-is-on-record.md)
 - [Final means complete, and the deadline does not need it](final-means-complete.md)
 - [Overload slows a cluster, and never collapses it](overload.md)
 

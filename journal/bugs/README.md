@@ -73,6 +73,7 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [Replacing a moved circuit's old machines made it unfetchable](empty-group-hides-spare.md)
 - [`fetch` misses a copy that was fetched on the other side of a partition](fetch-misses-a-copy.md)
 - [A result was final without the diffs of absent holders](final-without-absent-holders.md)
+- [A result was final without diffs that an absent holder had](final-without-the-third-holder.md)
 - [A firewall around a steward stopped work, or moved the role back and forth](firewall-between-replicas.md)
 - [Three former holders still confirm saves](former-holders-confirm-saves.md)
 - [A new group that lost two machines was never healed](founders-never-healed.md)
@@ -224,6 +225,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [A circuit whose saving was tried again had two groups](retried-circuit-had-two-groups.md)
 - [A job was searched again after its deadline](searched-after-deadline.md)
 - [A stand-in reported carried gain as new](stand-in-called-carried-gain-new.md)
+- [A stand-in wrote a result that it could not record](stand-in-could-not-record.md)
 - [A successor forgot that its layout was carried](successor-forgot-a-carried-layout.md)
 - [A successor waited for a search that had ended](successor-waited-for-an-ended-search.md)
 - [Wiped nodes founded a second cluster on machines that had run the first](wiped-nodes-forgot-their-cluster.md)
