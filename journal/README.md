@@ -240,6 +240,8 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [When `fetch` knows all that was shown](all-that-is-on-record.md)
 - [Final means complete, and the deadline does not need it](final-means-complete.md)
 - [Overload slows a cluster, and never collapses it](overload.md)
+- [A finished circuit keeps about 4 kB](finished-circuits.md)
+- [The fixed cost of a circuit, and ending hundreds on time](fixed-cost-of-a-circuit.md)
 
 ## Testing
 

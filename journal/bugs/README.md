@@ -338,7 +338,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A deleted job's claim made an empty cluster refuse a circuit](deleted-job-kept-its-claim.md)
 - [Disks that were full one at a time purged a deleted job](disks-full-in-turn-purged-a-job.md)
 - [A job that had ended kept later ones out](ended-job-held-memory.md)
-- [Five nodes of 1 GiB do not yet hold 100,000 finished circuits](finished-circuits-still-fill-a-node.md)
+- [Finished circuits filled a node of 1 GiB](finished-circuits-still-fill-a-node.md)
 - [Finished jobs filled the nodes' memory](finished-jobs-filled-the-memory.md)
 - [Under a `ulimit`, a second job aborted nodes that were empty](freed-memory-stayed-mapped.md)
 - [A full disk could still end every start, or keep the catalogue stopped](full-disk-ended-every-start.md)
