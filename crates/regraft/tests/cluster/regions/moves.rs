@@ -86,8 +86,8 @@ fn a_paused_client_writes_what_its_circuit_has_gained_after_all_of_its_first_rep
     let written = job.verified()["after"]["two_qubit"].as_i64().unwrap();
     assert!(written < best(&circuit), "{written}");
     fs::remove_dir_all(cluster.path("out")).unwrap();
-    let mut fetch = cluster.command(&["fetch", later["job"].as_str().unwrap(), "--out"]);
-    unless_in_doubt(fetch.arg(cluster.path("out")));
+    let mut fetch = cluster.command(&["fetch", later["job"].as_str().unwrap()]);
+    unless_in_doubt(fetch.arg("--out").arg(cluster.path("out")));
     assert_eq!(job.verified()["after"]["two_qubit"], written);
     let files = ["a.qasm", "b.qasm", "b.proof"].map(|name| cluster.path(name));
     let mut export = cluster.command(&["store", "export", circuit["group"].as_str().unwrap()]);
