@@ -23,4 +23,6 @@ Gain was also undone when a round left a region's late diffs behind. Regions are
 
 Forbidding overlap mends the count and loses up to a third of the gain, which is what the demand is there to protect. Smaller tiles may pay at 1,000 gates, but that needs runs of minutes on many machines.
 
+On [32 real cores](../scouts-in-a-crowd.md), with 280 gates for each worker, tiles that never overlap left 1.5 to 2% more `cx`, with 1,000 gates or 3,000. Larger ones that overlap left 0.9% more.
+
 **Tests.** `nothing_is_redone_or_undone_at_the_density_of_1000_workers_on_2_million_gates` and `known_issue_workers_with_under_1000_gates_each_redo_gain` (worker).
