@@ -40,7 +40,7 @@ pub(crate) struct Absences {
 }
 
 impl Holder {
-    /// Whether its node has started again while the group was searched, and has not reported on it since.
+    /// Whether its node has started again while the group was searched or postponed, and has not reported on it since.
     pub fn has_restarted(&self) -> bool {
         self.reported.1 == u64::MAX
     }

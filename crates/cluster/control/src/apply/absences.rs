@@ -5,7 +5,7 @@ use regraft_store::{GroupId, quorum};
 use super::{Checked, require};
 use crate::command::{Fence, Refusal};
 use crate::group::{Group, Holder, Kind, Stage};
-use crate::ids::NodeId;
+use crate::ids::{CircuitId, NodeId};
 use crate::node::Condition;
 use crate::state::State;
 
@@ -105,13 +105,22 @@ impl State {
         self.tables.additions.absences.interrupted.extend(groups);
     }
 
-    /// Its disk may have gone back. So its word on each searched group is awaited anew.
+    /// Whether `group` is searched, or is a region whose search has ended only because its circuit is postponed.
+    fn is_still_to_be_read(&self, group: &Group) -> bool {
+        let is_postponed = |place| {
+            let job = group.job;
+            (self.tables.additions.absences.postponed).contains_key(&CircuitId { job, place })
+        };
+        group.is_searched() || matches!(group.kind, Kind::Region(place) if is_postponed(place))
+    }
+
+    /// Its disk may have gone back. So its word is awaited anew on each group that is still to be read.
     pub(super) fn note_restart(&mut self, node: NodeId) {
         let starts = self.nodes()[&node].starts;
         for id in self.index.load(node).groups.clone() {
             let group = &self.groups()[&id];
             let seat = group.nodes().position(|it| it == node);
-            if let Some(seat) = seat.filter(|_| group.is_searched()) {
+            if let Some(seat) = seat.filter(|_| self.is_still_to_be_read(group)) {
                 self.edit_group(id, |group| group.seats[seat].note_restart(starts));
             }
         }
@@ -122,7 +131,7 @@ impl State {
         let is_sure =
             |it: &&Holder| it.node != old.node && self.is_serving(it) && !it.has_restarted();
         let sure = group.seats.iter().filter(is_sure).count();
-        group.is_searched() && sure < group.peers_needed()
+        self.is_still_to_be_read(group) && sure < group.peers_needed()
     }
 
     /// Forgets what no longer concerns any circuit.

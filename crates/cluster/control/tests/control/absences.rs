@@ -154,6 +154,46 @@ fn a_seat_that_moves_before_three_others_have_caught_up_again_leaves_its_holder_
     }
 }
 
+#[test]
+fn the_repair_of_a_postponed_region_awaits_the_holder_that_may_alone_have_a_diff() {
+    for restart_first in [true, false] {
+        let mut fleet = Fleet::new(15, 0);
+        let (id, group) = searched(&mut fleet, None);
+        let (holders, owner) = (
+            fleet.nodes_of(group),
+            fleet.state.circuit(id).unwrap().owner,
+        );
+        let others = Vec::from_iter(holders.into_iter().filter(|&it| Some(it) != owner));
+        let restart = |fleet: &mut Fleet| {
+            for node in &others[1..3] {
+                let profile = fleet.state.nodes()[node].profile.clone();
+                fleet.run(Command::Join(profile, 1)).unwrap();
+            }
+        };
+        fleet.wait(40_000);
+        fleet.silent.insert(others[0]);
+        if restart_first {
+            restart(&mut fleet);
+        }
+        fleet.wait(20_000);
+        let postpone = Command::Postpone(fleet.fence(id), vec![group]);
+        fleet.run(postpone).unwrap();
+        if !restart_first {
+            restart(&mut fleet);
+        }
+        fleet.wait(70_000);
+        assert!(!fleet.nodes_of(group).contains(&others[0]));
+        let found = absence(&fleet, id, group);
+        assert!(matches!(found, Some(Absence::Awaited(_))), "{found:?}");
+        assert!(!is_owned(&fleet, id));
+
+        fleet.silent.clear();
+        fleet.wait(4_000);
+        assert_eq!(absence(&fleet, id, group), Some(Absence::Over));
+        assert!(is_owned(&fleet, id));
+    }
+}
+
 /// Two of the four disks may have gone back.
 #[test]
 fn a_region_awaits_a_holder_that_has_missed_a_blackout() {
