@@ -30,6 +30,11 @@ fn rounding(radians: f64) -> f64 {
     8.0 * f64::EPSILON * (radians.abs() + TAU)
 }
 
+/// So many `radians`, less whole turns.
+fn principal(radians: f64) -> f64 {
+    radians - (radians / TAU).round() * TAU
+}
+
 impl GateSet {
     /// How `op` misses its range, if it has one. An angle that depends on a symbol cannot be judged, nor can
     /// one that is too large to fold.
@@ -37,14 +42,19 @@ impl GateSet {
         (self.has_range(op.kind) && op.angle.is_constant()).then_some(())?;
         (!op.angle.is_too_large_to_fold()).then_some(())?;
         let radians = op.angle.radians();
-        let principal = radians - (radians / TAU).round() * TAU;
-        let (miss, by) = match principal.abs() - FRAC_PI_2 {
-            by if by > 0.0 && principal > 0.0 => (OutOfRange::Obtuse, by),
+        let value = principal(radians);
+        let (miss, by) = match value.abs() - FRAC_PI_2 {
+            by if by > 0.0 && value > 0.0 => (OutOfRange::Obtuse, by),
             by if by > rounding(radians) => (OutOfRange::Obtuse, by),
-            _ => (OutOfRange::Negative, -principal),
+            _ => (OutOfRange::Negative, -value),
         };
         // A sum with π is rounded, so at an end of the range it might be folded to and fro for ever.
-        let is_sure = || by > rounding(radians) || op.angle.to_real().pi_part().is_none();
+        // Just below 0 it is not, if its negative is above.
+        let is_sure = || {
+            by > rounding(radians)
+                || op.angle.to_real().pi_part().is_none()
+                || miss == OutOfRange::Negative && principal((-&op.angle).radians()) > 0.0
+        };
         (by > 0.0 && is_sure()).then_some(miss)
     }
 

@@ -57,6 +57,23 @@ fn any_other_angle_is_folded() {
     }
 }
 
+#[test]
+fn a_sum_with_pi_that_is_just_below_0_is_folded() {
+    for (name, gate) in LIBRARIES {
+        let library = Library::named(name).unwrap().with_lemmas();
+        for angle in [
+            "pi/4-0.7853981633974494",
+            "0.7853981633974494-pi/4",
+            "1.5707963267948952-pi/2",
+            "pi/3-1.0471975511965990",
+        ] {
+            let text = written(&library, &format!("{gate}({angle})"));
+            let folded = regraft_qasm::read_angle(angle_in(&text, gate)).unwrap();
+            assert!(folded.to_principal_real().approximate() > 0.0, "{text}");
+        }
+    }
+}
+
 /// No proof leads from a gate to a fence, so a result that was folded in this way is refused.
 #[test]
 fn a_huge_angle_less_its_turns_is_a_fence() {
