@@ -64,7 +64,7 @@ fn a_sum_with_pi_that_is_just_below_0_is_folded() {
         for angle in [
             "pi/4-0.7853981633974494",
             "0.7853981633974494-pi/4",
-            "1.5707963267948952-pi/2",
+            "1.570796326794892-pi/2",
             "pi/3-1.0471975511965990",
         ] {
             let text = written(&library, &format!("{gate}({angle})"));
