@@ -40,6 +40,8 @@ const URGENT_NICENESS: i32 = NODE_NICENESS - 7;
 const LOCAL_NICENESS: i32 = 4;
 /// About what a first pass takes of a worker's memory.
 pub(crate) const BYTES_A_TILE_GATE: u64 = 450;
+/// A lap of routing takes so many times that: it copies its tile, and proves and replays long routes.
+const LAP_MEMORY_FACTOR: usize = 3;
 /// A worker takes a tile of this size however little memory its node has left.
 pub(crate) const SURE_TILE_GATES: usize = 20_000;
 
@@ -242,7 +244,9 @@ impl WorkerPool {
         let coming: usize = asked.map(|it| size(it)).sum();
         let spare = (self.host.spare_bytes()).saturating_sub(self.client.borrowed_bytes());
         let room = (spare.min(regraft_diff::spare::bytes()) / BYTES_A_TILE_GATE) as usize;
-        let max_gates = room.saturating_sub(held + coming).max(SURE_TILE_GATES);
+        let is_coupled = (circuit.setting.get()).is_some_and(|it| it.coupling.is_some());
+        let factor = if is_coupled { LAP_MEMORY_FACTOR } else { 1 };
+        let max_gates = (room.saturating_sub(held + coming) / factor).max(SURE_TILE_GATES);
         (max_gates < size(circuit)).then_some(max_gates)
     }
 
