@@ -394,6 +394,8 @@ fn a_copy_that_absent_holders_may_have_is_not_missed_in_silence() {
             let diff = [crate::pairs::cancellation(&script, groups[0], 0).await?];
             script.part(&[few, &[client_of(&script)]].concat());
             sleep(seconds(0.02)).await;
+            // Each side has a client of its own, or what one had sent into the cut would arrive when that heals.
+            let script = script.reconnected()?;
             for batch in Batch::of_diffs(&diff, |_| false) {
                 script.client.save(&spec, batch).await?;
             }
@@ -402,10 +404,12 @@ fn a_copy_that_absent_holders_may_have_is_not_missed_in_silence() {
             assert_eq!(first.after.two_qubit, GATES as i64 - 2);
             let cheaper = fs::read(script.path("out/a.qasm"))?;
 
+            let script = script.reconnected()?;
             script.part(few);
             sleep(seconds(0.02 + wait_s)).await;
             let second = script.fetch_now("later").await?.circuits.remove(0);
-            assert!(second.after.two_qubit == GATES as i64 && second.fault.is_some());
+            let found = (second.after.two_qubit, second.fault.is_some());
+            assert_eq!(found, (GATES as i64, true), "after {wait_s} s");
             fetch(&script, JOB, JobFiles::default(), true).await?;
             assert_eq!(fs::read(script.path("out/a.qasm"))?, cheaper);
 
