@@ -104,6 +104,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [A grid for dense Clifford circuits](grid.md)
 - [Sweeps between the rounds of a trek](interludes.md)
 - [Why more time gave wide circuits a worse count](wide-circuits.md)
+- [Why a crowd's scouts hardly gained: their turns, and not their tiles](scouts-in-a-crowd.md)
 
 ## Routed circuits
 
@@ -122,6 +123,10 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Sweeps: annealing a routed circuit by moves of any reach](sweeps.md)
 - [The lean lap](lean-laps.md)
 - [Laps of routing that were lost](laps-that-were-lost.md)
+- [The laps of a crowd](crowds-laps.md)
+- [Saving a lap's gain early](saving-early.md)
+- [A routed circuit's first lap is whole](whole-first-laps.md)
+- [More time for routed circuits: not kept](time-for-routed-circuits.md)
 
 ## Extraction
 
@@ -242,6 +247,7 @@ wrong. Figures are those of the day; the current ones are in [performance](../do
 - [Overload slows a cluster, and never collapses it](overload.md)
 - [A finished circuit keeps about 4 kB](finished-circuits.md)
 - [The fixed cost of a circuit, and ending hundreds on time](fixed-cost-of-a-circuit.md)
+- [The fixes on many machines](many-machines.md)
 
 ## Testing
 

@@ -77,7 +77,7 @@ The final counts differ by −4 to +6% on single circuits, so they show nothing.
 | A job that is stopped after a tenth keeps 2% more | Routed, above: 15% with earlier sweeps. Without them, five of six had saved nothing. The batch: 0 to 1.7%, but spin chains up to 45%. | An opening lap takes twice its share on a slow machine, and shows nothing until it ends. The search for periods also saves only at its end. |
 | Fewer gates than `tzap -O3` in its time | Three times that, on the worst circuit | [Reading, checking and writing take half of it.](sprints.md) |
 
-Two faults of laps remain, which cost only gain:
+Two faults of laps remained, which cost only gain. [The first](bugs/walks-came-between-laps.md) is now mended, and [the second](bugs/proofs-lost-the-way-between-wires.md) had another cause.
 
 - A lap's cover is summed from the gates that tiles have left, against a count that may be older. So a worker that is through can open its tile again, and gain nothing.
 - A proof of a new route can pass the steps of one rewrite. It would need instalments.

@@ -194,6 +194,7 @@ What it knew was lost when it died or handed over, or when a command was repeate
 - [An adopted job lost its `--name` and `--keep`](adopted-job-lost-its-terms.md)
 - [Control forgot that an ended round had had absent holders](control-forgot-a-rounds-absence.md)
 - [An emptied `/dev/shm` forgets that the cluster was founded](emptied-memory-forgets-the-founding.md)
+- [After a takeover, a first pass was made on small tiles](first-pass-on-small-tiles.md)
 - [A circuit in pieces lost its gain with control's record](forgotten-pieces-lost-their-gain.md)
 - [A frozen owner held up the result](frozen-owner-held-up-the-result.md)
 - [`jobs` goes back for a moment after a recovery](jobs-goes-back-after-a-recovery.md)
@@ -313,6 +314,7 @@ Something began before what it needed was there, or ended before its last step.
 - [A refused drain goes on](refused-drain-goes-on.md)
 - [Every start reopened deleted groups](restart-reopened-deleted-groups.md)
 - [Asking for a job back stopped a new node's catalogue](undeleting-on-an-empty-folder.md)
+- [Walks came between the laps of a crowd's tile](walks-came-between-laps.md)
 
 ### Access was too wide
 
@@ -492,6 +494,7 @@ A queue, a lock or a lease kept workers from where they were needed.
 - [With `--tries`, stalled inputs kept later ones unread](stalled-inputs-with-tries.md)
 - [Stalled uploads held up the others, and a pipe was sent only once](stalled-uploads-held-the-others.md)
 - [A circuit went unsearched while others got second turns](starved-holder-kept-a-circuit.md)
+- [Nine storing nodes of two cores collapsed under 391 workers](storing-nodes-of-two-cores-collapsed.md)
 - [A suspended circuit loses its room to one that had not begun](suspended-circuit-loses-its-room.md)
 - [Two empty disks waited for each other, circuit by circuit](two-empty-disks-waited.md)
 - [A circuit that was out of reach held up workers](unreachable-circuit-holds-workers.md)
@@ -786,6 +789,7 @@ Overflows, quadratic time and plans that could not be proved.
 - [A proof of periods stopped at a loss](periods-stopped-at-a-loss.md)
 - [`(-pi)**17` was refused as not real](power-of-a-negative-number.md)
 - [A fractional power of zero was refused](power-of-zero.md)
+- [Proofs lost the way between two wires](proofs-lost-the-way-between-wires.md)
 - [A race switched the stages' budgets off](race-switched-budgets-off.md)
 - [The score of a long route overflowed](route-score-overflowed.md)
 - [Rule files at the documented limits were refused](rule-limits.md)
@@ -913,6 +917,7 @@ A sum was taken at the wrong time, or a cause was guessed.
 - [`jobs` counted a placed input after routing](jobs-counted-after-routing.md)
 - [An older copy hid the fault that had prevented a search](late-copy-hid-a-fault.md)
 - [A client that had used up its time said that it could not reach the cluster](late-start-blamed-the-cluster.md)
+- [An upload that came too late is called finished](late-upload-is-called-finished.md)
 - [`layout.two_qubit` left out Quantinuum's kept calls](layouts-count-omitted-kept-calls.md)
 - [A node whose peers were all dead was ready, and full disks were being copied to](lone-node-was-ready.md)
 - [Messages that misled or were hard to read](messages-that-misled.md)

@@ -6,6 +6,6 @@
 
 **Cause.** An opening lap and the search for periods are sized by the job's time, and save only at their end.
 
-**Fix.** None yet: it is [open](../../README.md#known-issues).
+**Fix.** Periods and the rerouting of wide tiles now [save early](../saving-early.md). The figures above are from before that. The rest is [open](../../README.md#known-issues).
 
 **Test.** `known_issue_a_job_that_is_stopped_early_keeps_more_than_a_short_one`, which is expected to fail.
