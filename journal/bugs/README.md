@@ -92,8 +92,10 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [A group whose first nodes had all died could not be read without control](moved-group-needed-control.md)
 - [A cut circuit without its first round had a fresh best](no-first-round-read-fresh.md)
 - [Partitions took the reported best back, for good](partitions-took-the-best-back.md)
+- [The repair of a postponed region forgot its absent holder](postponed-region-forgot-its-holder.md)
 - [A read error beside two new disks gave an empty circuit as fresh](read-error-beside-new-disks.md)
 - [`cluster recover` deleted a circuit's saved diffs](recovery-deleted-saved-diffs.md)
+- [A result has no mark after its awaited holder is removed](removed-holder-leaves-no-mark.md)
 - [A repair made a group fresh that lacked confirmed diffs](repair-made-a-lacking-group-fresh.md)
 - [A job that was had back after restores or purges lacked diffs, and read fresh](restored-or-purged-job-was-fresh.md)
 - [`status` called a cluster ready whose results had gone back](results-gone-back.md)
@@ -102,6 +104,7 @@ An empty disk, a missing file or a failed read passed for proof that there was n
 - [A job that was had back lacked diffs, and read fresh](undeleted-job-was-older-and-fresh.md)
 - [An unreadable disk beside two damaged ones gave an older best as fresh](unreadable-beside-damage.md)
 - [A circuit with an unreadable frame had a fresh best](unreadable-frame-read-fresh.md)
+- [A fetch that could not be recorded beats a later one](unrecorded-fetch-beats-a-later-one.md)
 - [`status` called a group lost that had never held anything](unused-group-called-lost.md)
 - [An upgrade imported its jobs from whichever old folder started first](upgrade-imported-from-one-folder.md)
 - [Nodes whose files had all gone founded their groups anew](vanished-files-founded-anew.md)
@@ -248,6 +251,7 @@ A node that answered could not save, search or reach its peers.
 - [An owner that hangs or starves is not always replaced](hung-owner-is-not-noticed.md)
 - [`--min-gain` never ended a circuit whose owner could not reach its steward](min-gain-needed-the-steward.md)
 - [A group that could not save was moved onto the same nodes](moved-onto-the-same-nodes.md)
+- [Stale replicas beside a mute holder hang their job](mute-holder-hangs-a-job.md)
 - [A circuit with no client was never moved if its three watchers were dead](orphan-never-moved.md)
 - [A node that sought a peer at its former address looked ready](outdated-address-looked-ready.md)
 - [A node that had missed the new cluster file looked ready](outdated-node-looked-ready.md)
@@ -309,6 +313,7 @@ Something began before what it needed was there, or ended before its last step.
 - [USR1 killed the Slurm script while its nodes started](early-signal-killed-the-slurm-script.md)
 - [A result was final before its extractor's review](end-without-review.md)
 - [`store export` failed after a move, though `fetch` worked](export-after-move.md)
+- [A link to a new output folder fails the first run](link-to-a-new-output-folder.md)
 - [`optimize` wrote nothing for a circuit that failed after a best was reported](optimize-left-a-failed-best.md)
 - [A recovery silenced groups that were saving on three replicas](recovery-silenced-three-holders.md)
 - [A refused drain goes on](refused-drain-goes-on.md)
@@ -354,6 +359,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [A worker's harvest aborted its node](harvest-aborted-a-node.md)
 - [Nodes under `ulimit -v` died with memory to spare](heaps-took-the-address-space.md)
 - [Idle connections with no key used up a node's files](idle-strangers-used-up-files.md)
+- [Interrupted submits fill the limit of circuits](interrupted-submits-fill-the-limit.md)
 - [A killed client's claim stood for a minute](killed-clients-claim-stood.md)
 - [A batch that did not fit in memory killed the client](large-batch-killed-the-client.md)
 - [A file whose text only just fitted ended the search of its batch](large-text-ended-its-batch.md)
@@ -399,6 +405,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
 - [`verify` and `fetch` ended badly when short of memory](verify-and-fetch-short-of-memory.md)
 - [A circuit that waits for holders can keep its owner](waiting-circuit-keeps-its-owner.md)
+- [Under a cap on memory, a whole first lap gains next to nothing](whole-lap-under-a-cap.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 
 ### A wait had the wrong length
@@ -777,6 +784,7 @@ Its memory is bounded, so its choice depended on the order of arrival.
 
 Overflows, quadratic time and plans that could not be proved.
 
+- [An angle just below 0 was not folded into its range](angle-just-below-its-range.md)
 - [The checker's limits refused the router's own work](checker-refused-long-routes.md)
 - [The CZ stage planned with rules that its library lacked](cz-stage-without-its-rules.md)
 - [A library that defines `h` with T gates raised the T count](defined-gate-hid-rotations.md)

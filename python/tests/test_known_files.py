@@ -1,6 +1,7 @@
 """Known issues of local runs: refusals, lost edits and false figures."""
 
 import subprocess
+from pathlib import Path
 
 import pytest
 from command_line import (
@@ -38,6 +39,13 @@ def test_known_issue_a_free_layout_takes_a_random_circuit_for_syndrome_extractio
     write_circuit("a.qasm", 4, gates)
     write_line_map("line.map", 4)
     succeeds(run(f"optimize a.qasm {BRIEFLY} {FREE}", check=False), "it extracts syndromes")
+
+
+@known_issue
+def test_known_issue_a_link_to_a_new_output_folder_fails_the_run() -> None:
+    write_circuit("in/a.qasm", 2, ["cx q[0],q[1];"] * 2)
+    Path("in/results").symlink_to("../out")
+    succeeds(run(f"optimize in {BRIEFLY}", check=False), "Is a directory")
 
 
 @unsteady_issue
