@@ -405,7 +405,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [`cluster up` could not start the nodes of a full disk](up-on-a-full-disk.md)
 - [`verify` and `fetch` ended badly when short of memory](verify-and-fetch-short-of-memory.md)
 - [A circuit that waits for holders can keep its owner](waiting-circuit-keeps-its-owner.md)
-- [Under a cap on memory, a whole first lap gains next to nothing](whole-lap-under-a-cap.md)
+- [A whole first lap left no memory for its proofs](whole-lap-left-no-memory-for-proofs.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 
 ### A wait had the wrong length
