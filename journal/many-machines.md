@@ -75,3 +75,83 @@ The late circuit had 1.3 million gates. Its owner was idle from 144 to 151 s, wh
 
 The count was about that of the [earlier collapse](where-the-time-goes.md#can-nine-machines-store-for-391), 8,786,974, but the job was 92 s late where that was 12 s. Control had no leader from about 95 to 180 s, and the kernel killed two storing nodes for their memory. Workers searched for 47% of the time.
 So the fixes for overload, which had held on one machine, did not hold here.
+
+### Nine that store, after a second round of fixes
+
+[Those fixes](bugs/storing-nodes-of-two-cores-collapsed.md) gave control threads of its own, and a node's circuits one window for saves. The same job then ran on `4b1408f0`, on other machines.
+
+| | Before | After |
+|---|--:|--:|
+| Left; all final and valid | 8,640,334 | 9,696,895 |
+| The count at the last look before the deadline | 10,143,948, at 91 s | 10,541,546, at 117 s |
+| All final after; late | 212 s; 300 | 132 s; 272 |
+| The limit; the time over that | 76 s; 2.8 | 82 s; 1.6 |
+| Control's leader | None for about 85 s | Kept |
+| The largest node's memory | Two were killed at 7.3 GiB | 5.2 GiB |
+| Saved gain that was redone or undone | 20.7% | 5.5% |
+| Diffs that reached a replica twice | 52% | 11% |
+| A circuit's first checked gain: half; 90%; the last | 35; 66; 188 s | 32; 84; 129 s |
+| A circuit is final, likewise | 188; 197; 212 s | 125; 127; 132 s |
+| A save: typical; the slowest 1% | 2.9; 43 s | 1.4; 47 s |
+| Of that the store, likewise | 2.8; 43 s | 0.8; 8 s |
+| Storing cores: replicas; stewards, owners and others | 20.9; 20.3% | 29.8; 16.8% |
+| Calls and control; tunnels and kernel | 12.4; 26.2% | 8.8; 26.7% |
+| Waiting for the disk; for the host; for a call | 0.1; 11.6; 3.1% | 0.2; 11.0; 6.7% |
+
+**It now degrades, but is still late, and the fixes cost gain.** It leaves 12% more gates than the run that collapsed, which had 80 s longer, and 10% more than the first collapse, which was as late as this.
+Saves now wait with their workers, and what still waits at the end is dropped. The last circuits were last because the reviews that were owed began only at the end: the count fell by 845,000 after 117 s.
+
+What stands in the way is the 18 cores, of which tunnels, the kernel and hosts take 38%. Two things could still be had. The nodes had 123 to 242 replicas each, so the fullest was saturated while the emptiest used a third of its cores.
+And `status` showed about 100 groups short of a replica throughout, so nodes that had fallen behind also spent time on catching up.
+
+## The night
+
+`generate --night --seed 7102`, which nothing was tuned on, with `--time 20m` and no fault. 400 machines of one core stored and searched. The two builds had different machines, which made about as many tries in a second: 1.92 and 1.97 million.
+All 300 results of each were final, on time and valid, and none was `incomplete`.
+
+| | `06930d9e` | `4b1408f0` |
+|---|--:|--:|
+| Left, of 14,472,676 | 6,402,996 | **6,387,252** |
+| All final after | 1,180 s | 1,180 s |
+| The limit; the time over that | 1,080 s; 1.1 | 1,083 s; 1.1 |
+| Saved gain that was redone; undone | 2.3; 0.2% | 0.5; 1.2% |
+| `submit`; `fetch`; `verify` | 2.2; 36; 31 s | 1.5; 40; 32 s |
+| The largest node's memory | 1.4 GiB | 2.3 GiB |
+| **Seconds: half; 90%; the last** | | |
+| A circuit is open | 2.6; 3.5; 3.8 | 2.6; 3.4; 3.7 |
+| A machine searches | 2.8; 4.8; 9.8 | 3.1; 5.1; 14.1 |
+| A circuit's first checked gain | 5.2; 9.5; 52 | 4.9; 9.1; 52 |
+| A machine's last save | 1,172; 1,173; 1,174 | 1,172; 1,173; 1,174 |
+| A circuit is final | 1,174; 1,176; 1,180 | 1,176; 1,176; 1,180 |
+| A save, in ms: typical; the slowest 1% | 21; 2,965 | 22; 2,390 |
+| **Share of the storing nodes' cores, until 90% are final** | | |
+| Computing: search | 91.9% | 92.1% |
+| Computing and sending: the node's other threads | 2.3% | 2.3% |
+| Sending: tunnels and kernel, with the sampler | 3.1% | 3.3% |
+| Waiting for the disk | 0.0% | 0.0% |
+| Waiting for the host | 2.0% | 1.6% |
+| Waiting for a tile, or for the end | 0.7% | 0.6% |
+
+There is no long tail: the last result came 4 s after 90% of them, and 20 s before the deadline.
+
+| | Circuits | Left by `06930d9e` | Now | Seconds of search: then; now |
+|---|--:|--:|--:|--:|
+| Routed, over 100,000 gates | 13 | 671,796 | −2.3% | 76,000; 48,900 |
+| Other routed | 37 | 257,282 | +0.7% | 31,100; 30,300 |
+| Fourier | 50 | 1,110,976 | −0.3% | 64,100; 105,300 |
+| Arithmetic | 50 | 999,993 | −0.2% | 56,400; 52,700 |
+| Pauli | 50 | 658,856 | 0.0% | 71,100; 62,000 |
+| Mixed | 51 | 1,459,780 | +0.1% | 81,500; 79,900 |
+| Look-ups | 49 | 1,244,313 | +0.2% | 51,500; 53,600 |
+
+**The night leaves 0.25% fewer gates, where the aim was 1.5%. Large routed circuits leave 2.3% fewer, where the aim was 10%.** That is one run each, and single routed circuits moved by −6.5 to +8.6%.
+At 1.6 times the machines for each percent, it is worth about 1.1 times. So 200 machines would not reach the old count, and we did not run them.
+
+### What stands in the way
+
+- **The laps now take the gain that the scouts used to find.** On the 13 large routed circuits, routing removed 94,000 more than before, and scouts and walks 117,000 fewer. Those figures are before redone gain is taken off.
+  A comparison at 2 to 4.5 ms a gate [showed 5 to 7%](crowds-laps.md), since the scouts had not had their time yet. We had expected the two to add up.
+- **The time that was freed went to the wrong place.** Those circuits got 36% less search, since they quoted a lower rate. One Fourier circuit of a million gates took 61,000 s in place of 18,500, a seventh of the night, for 2,458 gates.
+  The routed circuit of 847,000 gates got 12,300 s in place of 32,700, and left 0.5% more. [A fixed weight for routed circuits](time-for-routed-circuits.md) did not pay on one machine, and was not tried here.
+- **A lap has work for few.** It uses one worker for each 28,000 gates, and smaller tiles lose.
+- **The machines are busy, and the job is within 1.1 times its limit.** Only a better search, or a better split of time, can gain more.

@@ -54,6 +54,10 @@ Each cache could take a 32nd of what was free, and a node had hundreds. What had
 
 The first guess for the memory was queues of saves. The profile and the even growth point to the histories instead.
 
+## On 400 machines
+
+[The same job](../many-machines.md#nine-that-store-after-a-second-round-of-fixes) then kept its leader and its nodes, and was 12 s late in place of 92. It left 12% more gates.
+
 ## On one machine
 
 Five storing nodes shared a core with ten busy loops, and six workers had 40 circuits for 60 s. Both programs ran at once, on different cores of a machine that other work kept at a load of 400. The old one ended after 69 s with 596,192 two-qubit gates, and 46% of its diffs were duplicates. The new one, without the longer wait for acknowledgements, ended after 70 s with 652,203, and 33%. Its nodes got about a quarter less processor time, and its `submit` took 15 s and not 8. So that run shows no gain, and cannot rule out a loss.
