@@ -386,6 +386,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [Every start stayed in each acknowledgement](restarts-grew-acknowledgements.md)
 - [A review aborted a node that was short of memory](review-aborted-a-node.md)
 - [Routes that fit an idle node failed for good on a half-empty one](route-failed-on-a-half-empty-node.md)
+- [Routing gains little in scant memory](routing-gains-little-in-scant-memory.md)
 - [A replica that lacked the memory to salvage stopped](salvage-lacked-memory.md)
 - [A replica that lacks the memory to salvage stops](salvage-stops-without-memory.md)
 - [Setting up a search aborted a client that was short of memory](search-setup-aborted.md)
