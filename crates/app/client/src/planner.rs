@@ -40,6 +40,11 @@ const MOST_MEASURED_SHARE: f64 = 0.25;
 /// The most that the syncs of a single result can claim. Without them nothing is written.
 const MOST_NEEDED_SHARE: f64 = 0.65;
 
+/// The slack of a command that has so much time.
+pub(crate) fn slack_s(time_s: f64) -> f64 {
+    MOST_SLACK_S.min(SLACK_SHARE * time_s)
+}
+
 /// What the closing of a command depends on.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Terms {
@@ -70,7 +75,7 @@ impl Terms {
     }
 
     fn slack_s(&self) -> f64 {
-        MOST_SLACK_S.min(SLACK_SHARE * self.time_s)
+        slack_s(self.time_s)
     }
 
     /// What the last results take apart from the work on their gates, and then the reports and the exit.

@@ -15,6 +15,7 @@ use super::{Job, Turn, Waiting};
 use crate::inputs::InputFile;
 use crate::memory::weight;
 use crate::outcome::{Outcome, failure};
+use crate::planner::slack_s;
 use crate::session::Session;
 use crate::standing::Standing;
 
@@ -61,10 +62,13 @@ async fn take_turns(
         file,
     }));
     let (mut began, mut outcomes) = (session.standing.started(), Vec::new());
-    let (end, room) = (
-        began + time,
-        session.memory.as_ref().map_or(u64::MAX, |it| it.room()),
-    );
+    let room = session.memory.as_ref().map_or(u64::MAX, |it| it.room());
+    // A turn keeps slack only for its own share of the time, which would be too little for the command.
+    let fitting = waiting.iter().map(|it| it.weight).filter(|&it| it <= room);
+    let end = match fitting.sum::<u64>() > room {
+        true => began + time - Duration::from_secs_f64(slack_s(time.as_secs_f64())),
+        false => began + time,
+    };
     while !waiting.is_empty() {
         let inputs = take_fitting(&mut waiting, room);
         let later = waiting.iter().map(|it| it.weight).sum();
