@@ -4,7 +4,7 @@
 
 **Cause.** A copy was told by the inode and change time of the file `owner`. That file never changes, so `rsync` leaves it alone.
 
-**Fix.** The file `member` is made anew at each start. If it says that it was written before it was made, it has been put back, and the folder counts as a copy until its first orders.
+**Fix.** The file `member` is made anew at each start. If it says that it was written before it was made, it has been put back, and the folder counts as a copy until its first orders. A very short run leaves that file as it is, so [control's log counts too](restore-passes-for-a-blackout.md).
 
 **Not chosen.** An identity of `member` inside that file would need a new format. One in a second file could not be written in the same step, so a crash would make a false copy.
 

@@ -52,6 +52,18 @@ pub fn is_put_back(path: &Path) -> bool {
     simulator::current().is_none() && times.is_ok_and(|(written, made)| written < made)
 }
 
+/// Whether a file [has been put back](is_put_back) since `other` was last written.
+pub fn is_put_back_since(path: &Path, other: &Path) -> bool {
+    let is_later = || {
+        let found = fs::metadata(path).ok()?;
+        let (made, written) = (found.created().ok()?, modified(other).ok()?);
+        let made_s = made.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs();
+        // A clock that is set back also has a file written before it was made, but then changed before that too.
+        Some(written < made && made_s <= u64::try_from(found.ctime()).ok()?)
+    };
+    is_put_back(path) && is_later() == Some(true)
+}
+
 /// Whether two [identities](identity) differ at most in their time, as after `chown`.
 pub fn is_same_inode(one: u128, other: u128) -> bool {
     one >> 64 == other >> 64

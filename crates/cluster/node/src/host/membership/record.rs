@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use regraft_control::{FolderId, Holding};
 use regraft_controller::{Orders, Position};
-use regraft_runtime::fs::{identity, is_put_back, is_same_inode};
+use regraft_runtime::fs::{identity, is_put_back, is_put_back_since, is_same_inode, read_dir};
 use regraft_runtime::random::random;
 use regraft_runtime::sync::Mutex;
 use regraft_runtime::task::spawn_blocking;
@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 
 use super::founding::Founders;
 use crate::cluster::{Keys, write_private};
-use crate::host::data::{MEMBER_FILE, OWNER_FILE};
+use crate::host::data::{CONTROL_FOLDER, MEMBER_FILE, OWNER_FILE};
 use crate::host::deleted::Hidden;
 use crate::network::Network;
 use crate::{Address, Host, NodeName};
@@ -87,6 +87,16 @@ pub(in crate::host) fn cluster_of(data: &Path) -> Option<String> {
     Some(Record::decode(&std::fs::read(data.join(MEMBER_FILE)).ok()?)?.cluster)
 }
 
+/// Whether the folder `data` has had a restore that writes only what differs, and so leaves `owner` alone.
+///
+/// This file is new after the first orders of each start. But a node votes before those, so a short run may change
+/// only control's log. A log that nobody writes keeps its sign for good, which therefore ends with this file's next write.
+fn has_files_put_back(data: &Path) -> bool {
+    let path = data.join(MEMBER_FILE);
+    let logs = read_dir(&data.join(CONTROL_FOLDER)).unwrap_or_default();
+    is_put_back(&path) || (logs.iter()).any(|it| is_put_back_since(&it.path(), &path))
+}
+
 /// Does `rewrite` to the file `owner` of the folder `data`. A folder that was no copy does not become one by that.
 pub(crate) fn keeping_home<T>(
     data: &Path,
@@ -95,7 +105,7 @@ pub(crate) fn keeping_home<T>(
     let (owner, path) = (data.join(OWNER_FILE), data.join(MEMBER_FILE));
     let (before, outcome) = (identity(&owner)?, rewrite()?);
     let record = std::fs::read(&path).ok().and_then(|it| Record::decode(&it));
-    if let Some(record) = record.filter(|it| it.home == Some(before) && !is_put_back(&path)) {
+    if let Some(record) = record.filter(|it| it.home == Some(before) && !has_files_put_back(data)) {
         let home = Some(identity(&owner)?);
         let _or_it_passes_for_a_copy = write_private(&path, &Record { home, ..record }.encode());
     }
@@ -204,8 +214,7 @@ impl Keeper {
             (found.clone()).unwrap_or_else(|| Record::new(folder::read(data))),
             BlobId::of(&keys.secret),
         );
-        // A restore that writes only what differs leaves `owner` alone. This file is new after each start.
-        if is_put_back(&path) {
+        if has_files_put_back(data) {
             record.home = record.home.and(Some(ELSEWHERE));
         }
         if record.keys.last() != Some(&key) {

@@ -48,23 +48,33 @@ fn a_whole_restore_names_and_keeps_a_job_that_was_undeleted_after_the_backup() {
     restore_all_after_an_undeletion(put_back);
 }
 
-/// As `rsync -a --delete` does.
+/// The same, but for the files `spared`, as `rsync -a --delete` does if those are unchanged.
+fn put_back_all_but(spared: &[&str], cluster: &Cluster, node: &str) {
+    let [data, backup] = ["data", "backup"].map(|it| cluster.path(node).join(it));
+    let others = |folder: &std::path::Path| {
+        let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
+        let others = entries.filter(|it| spared.iter().all(|name| it.file_name() != *name));
+        Vec::from_iter(others.map(|it| it.path()))
+    };
+    succeed(Command::new("rm").arg("-r").args(others(&data)));
+    succeed(Command::new("cp").arg("-a").args(others(&backup)).arg(data));
+}
+
 #[test]
 fn so_does_one_that_leaves_the_unchanged_file_owner_alone() {
+    restore_all_after_an_undeletion(|cluster, node| put_back_all_but(&["owner"], cluster, node));
+}
+
+/// That file is unchanged if a node has voted for the undeletion, and was stopped before its first orders.
+#[test]
+fn so_does_one_that_also_leaves_the_file_member_alone() {
     restore_all_after_an_undeletion(|cluster, node| {
-        let (data, backup) = ["data", "backup"]
-            .map(|it| cluster.path(node).join(it))
-            .into();
-        let others = |folder: &std::path::Path| {
-            let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
-            Vec::from_iter(
-                entries
-                    .filter(|it| it.file_name() != "owner")
-                    .map(|it| it.path()),
-            )
-        };
-        succeed(Command::new("rm").arg("-r").args(others(&data)));
-        succeed(Command::new("cp").arg("-a").args(others(&backup)).arg(data));
+        let [member, old] = ["data/member", "backup/member"].map(|it| cluster.path(node).join(it));
+        fs::write(&member, fs::read(old).unwrap()).unwrap();
+        let file = fs::File::open(member).unwrap();
+        let made = file.metadata().unwrap().created().unwrap();
+        file.set_modified(made).unwrap();
+        put_back_all_but(&["owner", "member"], cluster, node);
     });
 }
 
