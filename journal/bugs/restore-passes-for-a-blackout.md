@@ -10,7 +10,7 @@
 
 **A second cause.** The script still failed in 5 of 6 runs. The guess that the leader mattered was wrong: restored nodes led in some of them. [An `rsync` restore](rsync-restore-passed-for-a-restart.md) was known only by the file `member`, which was taken to be new after each start. It is new after the first orders, and a node votes before those. The script stops the nodes right after the undeletion, so some had changed only control's log, and passed for originals after the restore. Nine more runs noted which files had been put back. The four with at most one unchanged `member` among the four restored nodes held, and the five with two or more failed. Control's logs had been put back on all four nodes in every run.
 
-**Its fix.** A folder is also a copy if a file of control's log has been put back since `member` was last written. Without "since", a node that no longer writes its log would be a copy at every start. A log that is written after the clock was set back does not count. No rule of control and no format has changed.
+**Its fix.** A folder is also a copy if a file of control's log has been put back since `member` was last written. Without "since", a node that no longer writes its log would be a copy at every start. A log that is written after the clock was set back does not count. No rule of control and no format has changed. The script then held in 15 of 15 runs, in 11 of which the unchanged node led.
 
 **Not chosen.** Writing `member` before the first vote would change a folder that may yet be refused as another history's.
 
