@@ -407,6 +407,7 @@ Something grew outside the budget, or a passing lack of room was taken for final
 - [`verify` and `fetch` ended badly when short of memory](verify-and-fetch-short-of-memory.md)
 - [A circuit that waits for holders can keep its owner](waiting-circuit-keeps-its-owner.md)
 - [A whole first lap left no memory for its proofs](whole-lap-left-no-memory-for-proofs.md)
+- [A batch that takes turns kept too little slack](last-turn-had-too-little-slack.md)
 - [Ten gates on a wide register ran nodes out of memory](wide-registers.md)
 
 ### A wait had the wrong length

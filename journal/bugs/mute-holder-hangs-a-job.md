@@ -8,4 +8,4 @@
 
 **Fix.** None yet: it is [open](../../README.md#known-issues).
 
-**Test.** None. The scripted tests have a holder that is down.
+**Test.** None. The scripted tests have a holder that is down. One with a holder that reaches only the leader did not hang in the simulation, and we did not find why.

@@ -243,3 +243,23 @@ fn an_ended_region_goes_on_at_once_without_holders_that_are_given_up() {
     let absence = absence(&fleet, id, ended);
     assert!(matches!(absence, Some(Absence::Lost(_))), "{absence:?}");
 }
+
+#[test]
+#[should_panic(expected = "no loss is noted")]
+fn known_issue_the_removal_of_a_holder_beside_two_restarted_ones_leaves_no_mark() {
+    let mut fleet = Fleet::new(15, 0);
+    let (id, group) = searched(&mut fleet, None);
+    let holders = fleet.nodes_of(group);
+    fleet.silent.insert(holders[0]);
+    for node in &holders[1..3] {
+        let profile = fleet.state.nodes()[node].profile.clone();
+        fleet.run(Command::Join(profile, 1)).unwrap();
+    }
+    fleet.wait(70_000);
+    let found = absence(&fleet, id, group);
+    assert!(matches!(found, Some(Absence::Awaited(_))), "{found:?}");
+    fleet.run(Command::Remove(holders[0])).unwrap();
+    fleet.wait(1_000);
+    let found = absence(&fleet, id, group);
+    assert!(matches!(found, Some(Absence::Lost(_))), "no loss is noted");
+}
