@@ -9,3 +9,5 @@
 **Fix.** Such an angle is folded if its negative comes out above 0, which no later fold undoes. The verifier does not judge ranges, so no stored result is affected. It costs two `x` for each such gate.
 
 **Test.** `a_sum_with_pi_that_is_just_below_0_is_folded`, and the unchanged test that found it.
+
+**Open.** A model tester of this fix found the same at the upper end: 28 of 1,328 edge cases stayed just above π/2, and five more came to exactly 0 for a reader. The test is `known_issue_a_sum_with_pi_that_is_just_above_the_range_stays_there`.

@@ -9,3 +9,5 @@
 **Fix.** None yet: it is [open](../../README.md#known-issues).
 
 **Test.** `known_issue_the_removal_of_a_holder_beside_two_restarted_ones_leaves_no_mark`. `they_wait_no_longer_once_it_is_removed` demands that there is no mark, so a fix must change it.
+
+A later model tester showed the same after a wipe of that holder, in 3 of 3 runs.

@@ -113,7 +113,7 @@ impl Link {
     }
 
     /// The last time that a leader has told it, which owes nothing to this machine's clock.
-    pub(crate) fn told_ms(&self) -> u64 {
+    pub fn told_ms(&self) -> u64 {
         self.told_ms.load(Relaxed)
     }
 

@@ -74,6 +74,16 @@ fn a_sum_with_pi_that_is_just_below_0_is_folded() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it is above the range")]
+fn known_issue_a_sum_with_pi_that_is_just_above_the_range_stays_there() {
+    let library = Library::named("rz-rx-rzz").unwrap().with_lemmas();
+    let text = written(&library, "rzz(-pi/2+3.1415926535897993)");
+    let angle = regraft_qasm::read_angle(angle_in(&text, "rzz")).unwrap();
+    let is_within = angle.to_principal_real().approximate() <= std::f64::consts::FRAC_PI_2;
+    assert!(is_within, "it is above the range");
+}
+
 /// No proof leads from a gate to a fence, so a result that was folded in this way is refused.
 #[test]
 fn a_huge_angle_less_its_turns_is_a_fence() {

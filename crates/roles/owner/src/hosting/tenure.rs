@@ -138,6 +138,18 @@ impl Tenure {
         )
     }
 
+    /// How long ago the search was to end, by the same time.
+    pub fn time_since_search(&self) -> Duration {
+        let end_ms = self.search_end_ms.load(Relaxed);
+        Duration::from_millis(self.now_ms().saturating_sub(end_ms))
+    }
+
+    /// How far this machine's clock has counted on alone since a leader told the time.
+    pub fn time_since_told(&self) -> Duration {
+        let told_ms = self.node.client.control().told_ms();
+        Duration::from_millis(self.now_ms().saturating_sub(told_ms))
+    }
+
     /// A small save takes two, or one if this node holds the files.
     pub fn round_trip(&self) -> Duration {
         let load = self.load.lock();

@@ -84,8 +84,16 @@ impl Work {
     async fn confirm_time(&self, tenure: &Tenure) -> Result<(), Refusal> {
         let is_early =
             || self.owner.searched().early_end.is_none() && tenure.time_to_search() > CLOCK_DOUBT;
-        if tenure.moments.borrow().cutoff + CLOCK_DOUBT <= Instant::now() {
-            let _goes_by_its_own_clock = timeout(CLOCK_DOUBT, tenure.absences()).await;
+        // A plan that is made after the jump has its cutoff at once, so that alone would not show it.
+        let is_overdue = tenure.moments.borrow().cutoff + CLOCK_DOUBT <= Instant::now();
+        if is_overdue || tenure.time_since_search() >= CLOCK_DOUBT {
+            // A leader whose own clock has jumped answers without the time, until its voters bear that out.
+            let hear_time = async {
+                while tenure.absences().await.is_ok() && tenure.time_since_told() >= CLOCK_DOUBT {
+                    sleep(RETRY).await;
+                }
+            };
+            let _goes_by_its_own_clock = timeout(CLOCK_DOUBT, hear_time).await;
         }
         if is_early() {
             Err(Refusal::Superseded)
