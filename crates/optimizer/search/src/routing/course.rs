@@ -37,9 +37,11 @@ use crate::Searcher;
 const REGION_CNOTS: usize = MAX_REWRITE_STEPS / 220;
 /// With fewer for each qubit, the layouts at its ends would hold rerouting back.
 const LEAST_CNOTS_A_QUBIT: usize = 60;
-/// A region's turns of sweeps before and after rerouting have one part in so many of what that has. The first is only
-/// for a search that is stopped. With fewer tries for each CNOT than the last number, it takes longer to prove than it is worth.
-const BRIEF_PARTS: [f32; 2] = [50.0, 18.0];
+/// The share of the stay for the first sweeps, so that a search which is stopped after a tenth has them.
+const FIRST_SHARE: f32 = 0.028;
+/// The second have one part in this many of what rerouting has. With fewer tries for each CNOT than the last number,
+/// sweeps take longer to prove than they are worth.
+const BRIEF_PART: f32 = 18.0;
 const LEAST_BRIEF_TRIES: f32 = 200.0;
 /// Sweeps cool faster if they would take more than so many times their share of the time.
 const OVERRUN: f32 = 1.15;
@@ -204,8 +206,9 @@ impl Course {
         let rules = searcher.memory.routing_rules.as_ref()?;
         let cnots = draft.cost.two_qubit.max(1) as f32;
         let tries = style.tries_a_gate * draft.cost.gates as f32 / cnots;
-        (tries >= BRIEF_PARTS[1] * LEAST_BRIEF_TRIES && !style.is_foreign).then_some(())?;
-        let sweep_tries = BRIEF_PARTS.map(|part| (tries / part).max(LEAST_BRIEF_TRIES));
+        (tries >= BRIEF_PART * LEAST_BRIEF_TRIES && !style.is_foreign).then_some(())?;
+        let first = (FIRST_SHARE * draft.stay as f32 / cnots).max(LEAST_BRIEF_TRIES);
+        let sweep_tries = [first, tries / BRIEF_PART];
         let mut this = Self::new(draft, nominal_stay, (sweep_tries, tries), searcher)?;
         let is_deep = |it: &Region| it.qubits.len() * LEAST_CNOTS_A_QUBIT <= REGION_CNOTS;
         (cnots <= REGION_CNOTS as f32 || this.waiting.iter().all(is_deep)).then_some(())?;

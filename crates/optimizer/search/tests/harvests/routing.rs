@@ -556,6 +556,27 @@ fn sweeps_are_saved_before_a_long_rerouting_which_then_replaces_them() {
 }
 
 #[test]
+fn first_sweeps_have_what_the_opening_leaves_of_the_first_tenth_of_a_long_stay() {
+    const STAY: u64 = 60_000_000;
+    let (input, coupling) = routed(&layers(30, 3, 1), 6);
+    let judge = Judge::with(Library::builtin(), input, Some(coupling));
+    let mut searcher = Searcher::new(memory(), 1);
+    let (mut search, mut spent, mut saves) = (judge.open(&mut searcher), 0, Vec::new());
+    search.set_whole(true);
+    while spent < STAY / 10 {
+        search.allow_stay(STAY - spent);
+        let harvest = search.run(&mut searcher, tries(10_000));
+        spent += harvest.tries;
+        let gain = harvest.stages.0.get("routing").map_or(0, |it| it.gain);
+        saves.extend((gain > 0).then_some(spent));
+    }
+    assert!(
+        matches!(saves[..], [routed, swept] if swept > routed + STAY / 50),
+        "{saves:?}"
+    );
+}
+
+#[test]
 fn a_tile_too_large_for_one_proof_is_swept_region_by_region_before_any_walk() {
     let costs = through_laps(routed(&layers(36, 36, 1), 6), 10_000_000);
     let [.., (_, routed), (_, half), (_, swept)] = costs[..] else {
