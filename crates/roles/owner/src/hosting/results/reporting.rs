@@ -22,7 +22,7 @@ const TIMELINE_PART: u64 = 3;
 /// Control is asked whether a group is lost once in so many of those.
 const REPORTS_A_ROLL_CALL: u32 = 10;
 /// While each report needs a copy, one is made only once the job has grown older by one part in so many.
-const COPYING_PART: u64 = 20;
+const COPYING_PART: u64 = 12;
 /// Appraisals take one part in so many of a core, and up to a half while a reader waits.
 const APPRAISAL_PART: u32 = 30;
 
